@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_protocol::RowKey;
+use stampede_protocol::error::Error;
 use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, GeneratedKey, KEY_TABLE, KeyDate};
 use uuid::Uuid;
 
@@ -16,6 +17,7 @@ pub struct IdempotencyKey {
     /// Whether `scope` is known to be that of the request: the caller has set it, or a request has used the key.
     pub(crate) is_scope_stated: bool,
     pub(crate) retention: Option<Duration>,
+    pub(crate) refusal: Option<Box<Error>>,
 }
 
 /// The key of a [`Failure`](crate::Failure) equals the key that was sent.
@@ -28,7 +30,10 @@ impl PartialEq for IdempotencyKey {
 impl IdempotencyKey {
     /// Returns the address of the key's row in the reserved table.
     pub fn get_row_key(&self) -> RowKey<'_> {
-        if let Some(GeneratedKey { scope: Some(scope), .. }) = GeneratedKey::parse_name(&self.name)
+        if let Some(GeneratedKey { scope: Some(scope), .. }) =
+            GeneratedKey::parse_layout(&self.name)
+            && (self.scope.as_deref().is_none_or(|own| own.is_empty() || own == scope)
+                || self.is_generated())
         {
             return (KEY_TABLE, scope, &self.name[..=GeneratedKey::LENGTH]).into();
         }
@@ -40,7 +45,13 @@ impl IdempotencyKey {
 
     /// Creates the key `name`, of 1 to 1,024 bytes.
     pub fn new(name: impl Into<Vec<u8>>) -> Self {
-        Self { name: name.into(), scope: None, is_scope_stated: false, retention: None }
+        Self {
+            name: name.into(),
+            scope: None,
+            is_scope_stated: false,
+            retention: None,
+            refusal: None,
+        }
     }
 
     /// Returns a UUID of version 7, which this machine's clock dates. Prefer
@@ -73,11 +84,23 @@ impl IdempotencyKey {
         Self { scope: Some(scope.into()), is_scope_stated: true, ..self }
     }
 
-    /// Overrides [`Settings::key_retention`](crate::Settings::key_retention). For a dated key it has an effect
-    /// only above 24 hours.
+    /// Overrides [`Settings::key_retention`](crate::Settings::key_retention). A dated key lasts at least
+    /// as long as the servers keep keys.
     #[must_use]
     pub fn with_retention(self, retention: impl Into<Option<Duration>>) -> Self {
         Self { retention: retention.into(), ..self }
+    }
+
+    /// Keeps a one-shot transaction under the key from executing. It repeats the key's outcome, or fails with
+    /// the retryable `error` if there is none.
+    #[must_use]
+    pub fn with_refusal(self, error: Error) -> Self {
+        Self { refusal: Some(Box::new(error)), ..self }
+    }
+
+    /// Returns whether the key has a [refusal](Self::with_refusal).
+    pub fn has_refusal(&self) -> bool {
+        self.refusal.is_some()
     }
 
     /// Returns for how long requests under the key may run. A resend of an undated key starts in the first

@@ -72,16 +72,20 @@ pub fn get_name(key: Key<'_>) -> &[u8] {
 /// Returns the date in the name of the key whose row is `key`, if it has one.
 #[inline]
 pub fn parse_date(key: Key<'_>) -> Option<KeyDate<'_>> {
-    KeyDate::parse_name(get_name(key))
+    KeyDate::parse_row_key(split_group(key.group)?.1, key.sort_key)
 }
 
-/// Returns the lifetime of the key row `row`, for which a request asks for `ttl_ms`. The servers'
-/// `retention` applies to a dated key, unless the request asks for more than the default.
+/// Returns the lifetime of the key row `row`, for which a request asks for `ttl_ms`. The default
+/// stands for the servers' `retention`, which is also the minimum of a dated key.
 pub(crate) fn compute_key_ttl_ms(key: Key, row: RowRef, ttl_ms: u64, retention: Duration) -> u64 {
+    let (retention_ms, grace_ms) =
+        (retention.as_millis() as u64, KEY_GRACE_PERIOD.as_millis() as u64);
     match parse_date(key).map(|date| ScaledDate::new(date, retention).get_lifetime_ms()) {
-        Some(lifetime_ms) if ttl_ms > DEFAULT_RETENTION_MS => lifetime_ms.max(ttl_ms),
-        Some(lifetime_ms) => lifetime_ms,
-        None if ttl_ms < retention.as_millis() as u64 && !is_failure(row) => ttl_ms,
-        None => ttl_ms + KEY_GRACE_PERIOD.as_millis() as u64,
+        Some(lifetime_ms) if ttl_ms == DEFAULT_RETENTION_MS => lifetime_ms,
+        Some(lifetime_ms) => lifetime_ms.max(ttl_ms),
+        // A client resends an undated key for half of the default, whatever the servers' retention.
+        None if ttl_ms == DEFAULT_RETENTION_MS => ttl_ms.max(retention_ms) + grace_ms,
+        None if ttl_ms < retention_ms && !is_failure(row) => ttl_ms,
+        None => ttl_ms + grace_ms,
     }
 }

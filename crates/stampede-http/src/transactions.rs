@@ -13,6 +13,7 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::body::JsonBody;
 use crate::budget::{Account, MAX_SMALL_BYTES, join_task, run_blocking};
+use crate::keys::check_key_expiry;
 use crate::response::{ApiError, create_charged_response, create_json_response};
 
 pub(crate) const TRANSACTIONS_PATH: &str = "/v1/transactions";
@@ -54,8 +55,11 @@ pub(crate) async fn execute_transaction(
     let is_large = charge.is_some();
     let execution = async move {
         let _charge = charge;
-        let commit = gateway.client.execute_since(&transaction, &options, started_at).await?;
-        Ok(create_commit_response(commit, transaction, &account).await?)
+        let result = gateway.client.execute_since(&transaction, &options, started_at).await;
+        if result.as_ref().is_err_and(|failure| failure.is_retryable()) {
+            Box::pin(check_key_expiry(&gateway.client, &options)).await?;
+        }
+        Ok(create_commit_response(result?, transaction, &account).await?)
     };
     // A task keeps the charge after the caller has disconnected, as long as the request runs.
     if is_large { join_task(tokio::spawn(execution)).await } else { execution.await }

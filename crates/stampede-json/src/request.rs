@@ -25,7 +25,7 @@ pub struct TransactionRequest {
     pub key_scope: Option<String>,
     /// The Unix time in ms from which the request is refused, however long a proxy has held it.
     pub deadline_unix_ms: Option<u64>,
-    /// How long an undated key is kept. The default is 24 hours.
+    /// How long the key is kept. The default is the servers' retention, which is also the minimum of a dated key.
     #[schema(minimum = 1000)]
     pub key_retention_ms: Option<u64>,
     /// Stores the results, of at most 64 KiB, with the idempotency key, so that a replay returns them too.
@@ -63,22 +63,27 @@ impl TransactionRequest {
         Ok(transaction)
     }
 
-    /// Returns the timeout from now, which ends by the deadline, and the idempotency key.
+    /// Returns the timeout from now, which ends by the deadline, and the idempotency key. After the deadline, a
+    /// write only repeats the outcome of its key.
     pub fn build_options(&self) -> Result<TransactionOptions, Error> {
         let mut timeout = convert_timeout(self.timeout_ms)?;
+        let mut idempotency_key = self.idempotency_key.as_deref().map(|name| self.build_key(name));
         if let Some(deadline_ms) = self.deadline_unix_ms {
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            let remaining = Duration::from_millis(deadline_ms).checked_sub(now).ok_or_else(|| {
-let now_ms = now.as_millis();
-let message = format!("the request was not executed: deadline_unix_ms is {deadline_ms}, and the time is {now_ms}");
-Error::new(ErrorCode::Timeout, message)
-})?;
-            timeout = Some(timeout.unwrap_or(Settings::default().timeout).min(remaining));
+            if let Some(remaining) = Duration::from_millis(deadline_ms).checked_sub(now) {
+                timeout = Some(timeout.unwrap_or(Settings::default().timeout).min(remaining));
+            } else {
+                let message = format!(
+                    "the request was not executed: deadline_unix_ms is {deadline_ms}, and the time is {}",
+                    now.as_millis()
+                );
+                let error = Error::new(ErrorCode::Timeout, message);
+                let can_write = self.operations.0.as_ref().is_ok_and(Transaction::can_write);
+                let Some(key) = idempotency_key.filter(|_| can_write) else { return Err(error) };
+                idempotency_key = Some(key.with_refusal(error));
+            }
         }
-        Ok(TransactionOptions {
-            timeout,
-            idempotency_key: self.idempotency_key.as_deref().map(|name| self.build_key(name)),
-        })
+        Ok(TransactionOptions { timeout, idempotency_key })
     }
 
     /// Returns the key `name` with the key options of the request.

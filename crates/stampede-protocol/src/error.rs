@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteBuf;
 
+use crate::operation::validate_nested_row;
 use crate::row::{Row, RowRef};
 
 /// A stable error code.
@@ -151,6 +152,9 @@ impl<'de> Deserialize<'de> for Error {
             Subject::Request => error,
             Subject::Operation(index) => error.with_operation_index(index),
             Subject::OperationWithRows(index, rows) => {
+                // The error in the row of an idempotency key comes from a client.
+                (rows.iter().flatten().try_for_each(|row| validate_nested_row(row)))
+                    .map_err(serde::de::Error::custom)?;
                 let rows = ReturnedRows(rows.into_iter().map(decode_row).collect());
                 Self { rows: Some(Arc::new(rows)), ..error.with_operation_index(index) }
             }

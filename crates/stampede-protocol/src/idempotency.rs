@@ -1,16 +1,23 @@
 //! What clients and servers agree on about idempotency keys.
 
 mod date;
+mod digest;
+mod row;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::date::{GeneratedKey, KeyDate};
+pub use self::digest::{Digest, compute_digests};
+pub(crate) use self::row::validate_key_row;
+pub use self::row::{
+    is_failure, read_digest, read_recorded_error, read_retained_results, require_stated_scope,
+};
 use crate::error::{Error, ErrorCode};
 
+use crate::Operation;
 use crate::id::LogIndex;
-use crate::{Operation, RowRef};
 
 /// The reserved table that holds one row per key.
 pub const KEY_TABLE: &str = "$keys";
@@ -26,12 +33,16 @@ pub const RESULTS_FIELD: &str = "results";
 pub const TABLES_FIELD: &str = "tables";
 /// The field with the encoded [`Error`] of a failure or a cancellation.
 pub const ERROR_FIELD: &str = "error";
+/// The field with the label of the operation that failed.
+pub const LABEL_FIELD: &str = "label";
 /// How far the time of a UUID may be ahead of the server that executes its key.
 pub const MAX_KEY_CLOCK_SKEW: Duration = Duration::from_millis(500);
 /// The same limit in release 0.1.
 pub const OLD_MAX_KEY_CLOCK_SKEW: Duration = Duration::from_secs(60);
 /// How long a key is kept unless its request says otherwise.
 pub const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// The longest retention that a server can be set to.
+pub const MAX_SERVER_KEY_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How long an expired key stays known, for a request or status query that was sent in time but delayed.
 pub const KEY_GRACE_PERIOD: Duration = Duration::from_secs(60);
 
@@ -54,9 +65,10 @@ pub fn create_cancellation() -> Error {
     Error::new(ErrorCode::Cancelled, "a status query settled the key first")
 }
 
-/// Returns whether `row`, of [`KEY_TABLE`], records a failure or a cancellation instead of a commit.
-pub fn is_failure(row: RowRef) -> bool {
-    row.get_field(ERROR_FIELD).is_some()
+/// Returns the `ttl_ms` that asks for `retention_ms`. Exactly [`DEFAULT_KEY_RETENTION`] leaves the choice to the
+/// servers.
+pub fn to_stated_ttl_ms(retention_ms: u64) -> u64 {
+    retention_ms + u64::from(Duration::from_millis(retention_ms) == DEFAULT_KEY_RETENTION)
 }
 
 /// A status query by idempotency key. It closes a key that has no outcome (R34).

@@ -2,6 +2,7 @@
 
 mod audit_log;
 mod checks;
+mod keys;
 mod redaction;
 #[cfg(test)]
 mod tests;
@@ -50,7 +51,7 @@ impl Principal {
 
     /// Returns whether it is a built-in principal whose operations need no check.
     #[inline]
-    fn has_all_actions(self) -> bool {
+    pub fn has_all_actions(self) -> bool {
         self == Self::ADMIN || self == Self::from_level(AccessLevel::ReadWrite)
     }
 }

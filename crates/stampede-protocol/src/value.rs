@@ -17,8 +17,8 @@ const FALSE_TAG: u8 = 1;
 const TRUE_TAG: u8 = 2;
 pub(crate) const INTEGER_TAG: u8 = 3;
 const FLOAT_TAG: u8 = 4;
-const STRING_TAG: u8 = 5;
-const BYTES_TAG: u8 = 6;
+pub(crate) const STRING_TAG: u8 = 5;
+pub(crate) const BYTES_TAG: u8 = 6;
 pub(crate) const LIST_TAG: u8 = 7;
 pub(crate) const MAP_TAG: u8 = 8;
 

@@ -12,6 +12,7 @@ use stampede_protocol::frame::Frame;
 use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::membership::Member;
+use stampede_protocol::principal::Principal;
 use stampede_protocol::time::Timestamp;
 use tracing::{Level, enabled, trace};
 
@@ -121,6 +122,8 @@ pub(crate) struct Io {
 pub(crate) struct Network {
     pub options: NetworkOptions,
     pub filter: Option<Filter>,
+    /// The principals of the clients that are no administrators.
+    pub principals: FxHashMap<Node, Principal>,
     sockets: Vec<SocketState>,
     links: FxHashMap<(Node, Node), Link>,
     /// Until when each node's interface is busy with earlier packets.
@@ -145,6 +148,7 @@ impl Network {
         Self {
             options,
             filter: None,
+            principals: FxHashMap::default(),
             sockets: Vec::new(),
             links: FxHashMap::default(),
             interfaces: FxHashMap::default(),

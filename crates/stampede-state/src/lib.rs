@@ -54,7 +54,7 @@ pub use self::intent::{
 pub use self::key_table::{Fingerprint, KeyTable, PackedKey};
 pub use self::log_record::LogRecord;
 pub use self::outcome::{
-    Outcome, OutcomeRecord, encode_block_group, encode_client_group, is_valid_block,
+    Outcome, OutcomeRecord, OwnerMark, encode_block_group, encode_client_group, is_valid_block,
 };
 pub use self::overdue_ranges::OverdueRanges;
 pub use self::pending::PendingTable;
@@ -157,11 +157,23 @@ impl PartitionState {
 
     /// Returns the recorded outcome of `id`.
     pub fn get_outcome(&self, id: TransactionId) -> Outcome {
-        let key = Key { group: &encode_block_group(id), sort_key: &[] };
-        outcome::find_outcome(
-            self.get_store(Space::Outcomes).get(key).map_or(&[], |block| block.value),
-            id,
-        )
+        outcome::find_outcome(self.get_block_runs(&encode_block_group(id)), id)
+    }
+
+    /// Returns whether `id` has `mark`.
+    pub fn has_owner_mark(&self, id: TransactionId, mark: OwnerMark) -> bool {
+        outcome::find_outcome(self.get_block_runs(&mark.encode_group(id)), id)
+            != Outcome::Unrecorded
+    }
+
+    /// Returns whether any id of the block of `id` has `mark`.
+    pub fn has_owner_block(&self, id: TransactionId, mark: OwnerMark) -> bool {
+        !self.get_block_runs(&mark.encode_group(id)).is_empty()
+    }
+
+    fn get_block_runs(&self, group: &[u8]) -> &[u8] {
+        let block = self.get_store(Space::Outcomes).get(Key { group, sort_key: &[] });
+        block.map_or(&[], |block| block.value)
     }
 
     /// Iterates over the expiry times and the keys of the rows that expire, the earliest first.

@@ -3,10 +3,12 @@
 //! One record holds the outcomes of a block of sequence numbers of one client, as runs. Each run is a
 //! varint of its length times 4 plus its outcome.
 
+use std::hash::Hasher;
 use std::ops::Range;
 
+use siphasher::sip::SipHasher24;
 use stampede_protocol::encoding::{ShortBuffer, read_slice, read_varint, write_slice};
-use stampede_protocol::id::TransactionId;
+use stampede_protocol::id::{ClientId, TransactionId};
 
 const BLOCK_LENGTH: u64 = TransactionId::BLOCK_LENGTH;
 
@@ -153,6 +155,34 @@ pub fn encode_block_group(id: TransactionId) -> ShortBuffer {
     let mut group = encode_client_group(id);
     group.push_varint(id.sequence / BLOCK_LENGTH);
     group
+}
+
+/// Who has executed an id. The marks of one kind are stored like outcomes, in blocks of their own.
+#[derive(Clone, Copy, Debug)]
+pub enum OwnerMark<'a> {
+    /// A principal that may not write every table.
+    Restricted,
+    /// The principal with this name.
+    Principal(&'a str),
+}
+
+impl OwnerMark<'_> {
+    /// Returns the group of the record that holds this mark of `id`. Its last byte tells it from that of an outcome.
+    pub(crate) fn encode_group(self, id: TransactionId) -> ShortBuffer {
+        let (client, suffix) = match self {
+            Self::Restricted => (id.client, 0),
+            Self::Principal(name) => {
+                // A principal must not find a client id under which it writes another one's marks.
+                let mut hasher = SipHasher24::new();
+                hasher.write(&id.client.0.to_le_bytes());
+                hasher.write(name.as_bytes());
+                (ClientId(hasher.finish()), 1)
+            }
+        };
+        let mut group = encode_block_group(TransactionId { client, ..id });
+        group.push_byte(suffix);
+        group
+    }
 }
 
 /// Returns the outcome of `id` in the `runs` of its block.

@@ -14,7 +14,7 @@ use crate::import::apply_import;
 use crate::intent::{Decision, Intent};
 use crate::key_table::PackedKey;
 use crate::log_record::{LogRecord, write_payload};
-use crate::outcome::{Outcome, OutcomeRecord, encode_block_group};
+use crate::outcome::{Outcome, OutcomeRecord, OwnerMark, encode_block_group};
 use crate::stores::{Stores, UndoSink};
 use crate::undo::UndoLog;
 
@@ -163,10 +163,19 @@ impl<'a> EntryWriter<'a> {
     /// Records the outcome of `id`, unless it has one (R11). Returns whether it did.
     #[inline]
     pub fn write_outcome(&mut self, id: TransactionId, outcome: Outcome) -> bool {
-        let group = encode_block_group(id);
-        let record = OutcomeRecord::new(&group, id, outcome);
+        self.write_block_value(&encode_block_group(id), id, outcome)
+    }
+
+    /// Gives `id` the `mark`.
+    pub fn write_owner_mark(&mut self, id: TransactionId, mark: OwnerMark) {
+        self.write_block_value(&mark.encode_group(id), id, Outcome::Committed);
+    }
+
+    #[inline]
+    fn write_block_value(&mut self, group: &[u8], id: TransactionId, outcome: Outcome) -> bool {
+        let record = OutcomeRecord::new(group, id, outcome);
         let PartitionState { stores, undo, .. } = self.state;
-        let is_new = stores.apply_outcome(&record, stores.hash_group(&group), self.index, undo);
+        let is_new = stores.apply_outcome(&record, stores.hash_group(group), self.index, undo);
         if is_new {
             LogRecord::Outcome(record).write(self.payload);
         }

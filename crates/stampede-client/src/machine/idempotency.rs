@@ -7,10 +7,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::frame::encode;
 use stampede_protocol::idempotency::{
-    DIGEST_FIELD, ERROR_FIELD, GeneratedKey, RESULTS_FIELD, TABLES_FIELD,
+    DIGEST_FIELD, Digest, ERROR_FIELD, GeneratedKey, LABEL_FIELD, RESULTS_FIELD, TABLES_FIELD,
+    compute_digests, read_digest, read_recorded_error, read_retained_results, to_stated_ttl_ms,
 };
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::operation::iterate_operations;
@@ -18,12 +20,10 @@ use stampede_protocol::result::read_get_result;
 use stampede_protocol::{
     Placeholder, Row, RowKey, RowRef, Transaction, Value, ValueRef, quote_bytes,
 };
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::key::IdempotencyKey;
 use crate::outcome::{Commit, Failure};
 
-const LABEL_FIELD: &str = "label";
 /// A key with a shorter retention would expire during an ordinary failover.
 const MIN_RETENTION_MS: u64 = 1000;
 
@@ -31,8 +31,8 @@ const MIN_RETENTION_MS: u64 = 1000;
 #[derive(Clone, Debug)]
 pub(super) struct KeyClaim {
     key: IdempotencyKey,
-    /// The digest of the operations.
-    digest: [u8; 16],
+    /// The digests of the operations. The first one is stored.
+    digests: SmallVec<[Digest; 1]>,
     /// The tables whose rows the operations may return.
     source_tables: Vec<Value>,
     retention: Duration,
@@ -62,9 +62,9 @@ impl KeyClaim {
             let message = format!("key retention is {retention:?}: 1 s to 100 years are allowed");
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
-        let digest = xxh3_128(operations).to_le_bytes();
+        let digests = compute_digests(operations);
         let key = IdempotencyKey { is_scope_stated: true, ..key.clone() };
-        let claim = Self { key, digest, source_tables: Vec::new(), retention };
+        let claim = Self { key, digests, source_tables: Vec::new(), retention };
         Ok(claim.with_source_tables(operations))
     }
 
@@ -94,10 +94,10 @@ impl KeyClaim {
     /// Appends the insertion of a row that records a commit and its results.
     pub fn append_retaining_insert(&self, transaction: &mut Transaction) {
         let row = Row::new()
-            .with(DIGEST_FIELD, self.digest.as_slice())
+            .with(DIGEST_FIELD, self.digests[0].as_slice())
             .with(RESULTS_FIELD, Placeholder::Results)
             .with(TABLES_FIELD, Value::List(self.source_tables.clone()));
-        transaction.insert(self.get_row_key(), &row).set_ttl(self.retention);
+        self.append_row_insert(transaction, &row);
     }
 
     fn append_labelled_insert(
@@ -111,7 +111,7 @@ impl KeyClaim {
         if let Some(label) = label.filter(|label| label.len() <= MAX_KEY_BYTES) {
             row.set(LABEL_FIELD, label);
         }
-        row.set(DIGEST_FIELD, self.digest.as_slice());
+        row.set(DIGEST_FIELD, self.digests[0].as_slice());
         if let Some(error) = error {
             let mut encoded_error = Vec::new();
             encode(&mut encoded_error, error);
@@ -120,7 +120,19 @@ impl KeyClaim {
                 row.set(TABLES_FIELD, Value::List(self.source_tables.clone()));
             }
         }
-        transaction.insert(self.get_row_key(), &row).set_ttl(self.retention);
+        self.append_row_insert(transaction, &row);
+    }
+
+    fn append_row_insert(&self, transaction: &mut Transaction, row: &Row) {
+        let retention_ms = self.retention.as_millis() as u64;
+        let ttl_ms = self.key.retention.map_or(retention_ms, |_| to_stated_ttl_ms(retention_ms));
+        transaction.insert(self.get_row_key(), row).set_ttl_ms(ttl_ms);
+    }
+
+    /// Removes the [refusal](IdempotencyKey::with_refusal) from the key, and returns its settlement.
+    pub fn take_refusal(&mut self) -> Option<Settlement> {
+        let error = *self.key.refusal.take()?;
+        Some(Settlement::new(self.clone(), error.into(), true))
     }
 
     /// Returns the error to report for the `error` in the key's row.
@@ -137,17 +149,10 @@ impl KeyClaim {
     }
 
     fn interpret_row(&self, row: RowRef) -> Verdict {
-        let get_bytes = |field| row.get_field(field).and_then(ValueRef::as_bytes);
         let key = quote_bytes(&self.key.name);
         let has_other_operations =
-            get_bytes(DIGEST_FIELD).is_some_and(|stored| stored != self.digest);
-        let recorded_error: Option<Error> = match get_bytes(ERROR_FIELD).map(decode).transpose() {
-            Ok(recorded_error) => recorded_error,
-            Err(error) => {
-                return Verdict::Unknown(Error::new(ErrorCode::OutcomeUnknown, error.to_string()));
-            }
-        };
-        Verdict::Aborted(match recorded_error {
+            read_digest(row).is_some_and(|stored| self.digests.iter().all(|own| own != stored));
+        Verdict::Aborted(match read_recorded_error(row) {
             None if has_other_operations => Error::new(
                 ErrorCode::AlreadyCommitted,
                 format!(
@@ -155,9 +160,7 @@ impl KeyClaim {
                      {key}; under a new key, this one would apply in addition to it"
                 ),
             ),
-            None => {
-                return Verdict::Committed(get_bytes(RESULTS_FIELD).unwrap_or_default().to_vec());
-            }
+            None => return Verdict::Committed(read_retained_results(row).to_vec()),
             Some(_) if has_other_operations => Error::new(
                 ErrorCode::InvalidRequest,
                 format!(
@@ -227,10 +230,15 @@ impl Settlement {
     ) -> Result<Self, Failure> {
         use ErrorCode::*;
         failure.idempotency_key = Some(Box::new(claim.key.clone()));
-        // A read of the key after each refusal would add to the overload.
+        // These errors say nothing about the operations, and a read of the key would add to an overload.
         if matches!(
             failure.error.code,
-            OutcomeUnknown | Overloaded | KeyExpired | Unauthenticated | PermissionDenied
+            OutcomeUnknown
+                | Overloaded
+                | KeyExpired
+                | Unauthenticated
+                | PermissionDenied
+                | ClusterChanged
         ) {
             return Err(failure);
         }
@@ -315,4 +323,17 @@ pub(super) fn create_unsettled_error(error: Error) -> Error {
         return error;
     }
     Error::new(ErrorCode::OutcomeUnknown, format!("the outcome could not be settled: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn change_of_the_cluster_is_not_recorded_under_the_key() {
+        let claim = KeyClaim::new(&"order".into(), &[], Duration::from_secs(60)).unwrap();
+        let error = Error::new(ErrorCode::ClusterChanged, "another cluster");
+        let failure = Settlement::from_failure(claim, error.clone().into(), Some(1)).unwrap_err();
+        assert_eq!((failure.error, failure.is_key_closed), (error, false));
+    }
 }

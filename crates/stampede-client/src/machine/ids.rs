@@ -35,6 +35,14 @@ impl IdAllocator {
         *self = Self::new(ClientId(self.client.0.wrapping_add(1)));
     }
 
+    /// Continues as `new_client`, unless the client of the unusable `id` was already replaced. Whoever has
+    /// used or cancelled that id may have done so with the following ones.
+    pub fn replace_client(&mut self, id: TransactionId, new_client: ClientId) {
+        if id.client == self.client {
+            *self = Self::new(new_client);
+        }
+    }
+
     /// Issues the next id of `home`.
     #[inline]
     pub fn issue_id(&mut self, generation: ClientGeneration, home: PartitionId) -> TransactionId {

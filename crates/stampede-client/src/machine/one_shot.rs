@@ -27,12 +27,13 @@ pub(super) struct OneShot {
 }
 
 impl OneShot {
-    pub fn new(transaction: &Transaction, claim: Option<KeyClaim>, session: Session) -> Self {
+    pub fn new(transaction: &Transaction, mut claim: Option<KeyClaim>, session: Session) -> Self {
+        let settlement = claim.as_mut().and_then(KeyClaim::take_refusal);
         Self {
             operations: transaction.clone(),
             claim,
             session,
-            phase: Phase::Executing,
+            phase: settlement.map_or(Phase::Executing, Phase::Settling),
             is_prepared: false,
         }
     }

@@ -15,8 +15,11 @@ mod validate;
 pub use apply::Effect;
 pub use builder::{OperationBuilder, RowKey, Transaction};
 pub use condition::{Comparison, Condition, DefaultedComparison, FieldComparison};
+pub(crate) use on_expire::set_sort_key_tags;
 pub use on_expire::{ExpiryUpdate, OnExpire, write_bound_on_expire};
+pub(crate) use options::{ON_EXPIRE_FLAG, ORDERED_FLAG};
 pub use scan::{Scan, ScanRef};
+pub(crate) use validate::validate_nested_row;
 pub use validate::{
     TransactionSummary, validate_logged_operations, validate_operations, validate_operations_with,
     validate_placeholders, validate_row, validate_stored_on_expire,

@@ -1,7 +1,7 @@
 //! The additions that the expiry of a row applies to other rows with its partition key (R43).
 
-use super::{ADD_TAG, Change, write_change};
-use crate::encoding::{read_sequence, read_slice, write_slice, write_slice_with};
+use super::{ADD_TAG, Change, Operation, write_change};
+use crate::encoding::{is_utf8, read_sequence, read_slice, write_slice, write_slice_with};
 use crate::placeholder::Placeholder;
 use crate::value::{EncodeValue, ValueRef};
 
@@ -95,6 +95,16 @@ impl<'a> ExpiryUpdate<'a> {
             let Change::Add(delta) = change else { return None };
             Some((str::from_utf8(field).ok()?, delta))
         })
+    }
+}
+
+/// Gives each UTF-8 sort key in the `on_expire` of `operation` the value `tag`, in the `copy` of its encoding.
+pub(crate) fn set_sort_key_tags(operation: &Operation, tag: u8, copy: &mut [u8]) {
+    for update in ExpiryUpdate::iterate(operation.get_on_expire().unwrap_or_default()) {
+        if update.get_sort_key().is_some_and(is_utf8) {
+            // The tag follows the table name.
+            copy[update.table.as_ptr_range().end.addr() - operation.bytes.as_ptr().addr()] = tag;
+        }
     }
 }
 

@@ -6,12 +6,12 @@ use crate::placeholder::{Placeholder, visit_placeholders};
 use crate::value::ValueRef;
 
 pub(super) const KIND_MASK: u8 = 0x07;
-pub(super) const ORDERED_FLAG: u8 = 0x08;
+pub(crate) const ORDERED_FLAG: u8 = 0x08;
 pub(super) const RETURN_ON_FAILURE_FLAG: u8 = 0x10;
 pub(super) const PLACEHOLDERS_FLAG: u8 = 0x20;
 /// This flag and the next each announce a slice after the sort key.
 pub(super) const FIRST_OF_FLAG: u8 = 0x40;
-pub(super) const ON_EXPIRE_FLAG: u8 = 0x80;
+pub(crate) const ON_EXPIRE_FLAG: u8 = 0x80;
 
 /// Removes the slices that `tag` announces from `input`: the alternatives after the first, and `on_expire`.
 #[inline(always)]

@@ -12,7 +12,9 @@ use crate::encoding::{
     compare_names, is_utf8, quote_bytes, read_record, read_sequence, read_slice,
 };
 use crate::error::{Error, ErrorCode};
-use crate::idempotency::{KEY_TABLE, PERIOD_START_CLOCK_FIELD, PERIOD_START_FIELD};
+use crate::idempotency::{
+    KEY_TABLE, PERIOD_START_CLOCK_FIELD, PERIOD_START_FIELD, validate_key_row,
+};
 use crate::limits::*;
 use crate::placeholder::Placeholder;
 use crate::value::{ValueRef, read_for_validation};
@@ -276,12 +278,13 @@ fn check_reserved_table(operation: &Operation) -> Result<(), Error> {
         OperationKind::Update => is_period_start_update(operation),
         _ => false,
     };
-    if !is_reserved_table(operation.table)
-        || operation.table == KEY_TABLE.as_bytes() && is_key_operation()
-    {
+    if !is_reserved_table(operation.table) {
         return Ok(());
     }
-    check_user_table(operation.table)
+    if operation.table != KEY_TABLE.as_bytes() || !is_key_operation() {
+        return check_user_table(operation.table);
+    }
+    operation.get_row().map_or(Ok(()), |row| validate_key_row(operation, row))
 }
 
 /// Returns whether `update` only sets [`PERIOD_START_FIELD`], and optionally [`PERIOD_START_CLOCK_FIELD`],
@@ -419,6 +422,12 @@ fn validate_range(operation: &Operation, min_scan_limit: u32) -> Result<(), Erro
 pub fn validate_row(row: &[u8]) -> Result<(), Error> {
     check_length("row", row.len(), MAX_ROW_BYTES)?;
     validate_fields::<false>(row, None, 0)
+}
+
+/// Checks the encoding and the nesting of a `row` that was stored inside a value, where [`validate_row`] has
+/// not seen it.
+pub(crate) fn validate_nested_row(row: &[u8]) -> Result<(), Error> {
+    validate_fields::<true>(row, None, 0)
 }
 
 /// `row_field` is the field of the row that holds this map, or `None` for the row itself.

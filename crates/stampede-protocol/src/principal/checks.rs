@@ -197,7 +197,8 @@ impl Principal {
                 if id.is_some() || reservation.is_some() {
                     self.require_writer()?;
                 }
-                self.check_operations(operations, id.is_none())
+                self.check_operations(operations, id.is_none())?;
+                self.check_key_write(operations)
             }
             Prepare(DirectPrepare { id, operations, .. }) => {
                 if id.is_some() {
@@ -209,9 +210,10 @@ impl Principal {
                 self.require_writer().and_then(|()| self.authorize_operations(reserve.operations))
             }
             ScanTable(scan) => self.authorize_operations(scan.check),
-            QueryStatus(_) | SettleKey(_) | InspectKey(_) | HasCommittedKeys => {
-                self.require_writer()
+            SettleKey(query) => {
+                self.require_writer().and_then(|()| self.check_key_retention(query.retention_ms))
             }
+            QueryStatus(_) | InspectKey(_) | HasCommittedKeys => self.require_writer(),
             RecordKeyLoss | RecordImport | RaiseKeyFloor(_) => {
                 self.authorize_command(Capability::Import, "expiring idempotency keys")
             }
@@ -282,6 +284,11 @@ impl Principal {
                 continue;
             }
             self.require_writer()?;
+            // Only the status queries of release 0.1 update a key, and they supply the answer.
+            if operation.kind == OperationKind::Update {
+                self.require_action(WILDCARD.as_bytes(), RequiredAction::Write)?;
+            }
+            self.check_key_retention(operation.ttl_ms.unwrap_or_default())?;
             // Only the read of a key alone is checked against the tables of its retained results.
             if operation.returns_on_failure()
                 || operation
@@ -355,7 +362,7 @@ impl Principal {
     }
 
     #[inline]
-    fn require_permission(
+    pub(super) fn require_permission(
         self,
         is_granted: bool,
         permission: impl fmt::Display,

@@ -113,6 +113,33 @@ fn every_part_of_an_operation_needs_its_action() {
 }
 
 #[test]
+fn update_of_a_key_needs_write_on_every_table() {
+    let refusal =
+        find_refusal(|transaction| _ = transaction.update((KEY_TABLE, "key")).set_ttl_ms(1));
+    assert!(refusal.is_some_and(|message| message.ends_with(r#"write on table "*""#)));
+}
+
+#[test]
+fn principal_that_only_deletes_stores_one_key_for_at_most_seven_days() {
+    let tables = [("carts".into(), vec![Action::Delete])].into();
+    let cleaner =
+        Principal::intern_definition(PrincipalDefinition { tables, ..Default::default() });
+    let authorize_keys = |principal: Principal, key_count, day_count: u64| {
+        let mut transaction = Transaction::new();
+        for _ in 0..key_count {
+            transaction.insert((KEY_TABLE, "key"), &Row::new()).set_ttl_ms(day_count * 86_400_000);
+        }
+        let execute = Execute { operations: transaction.as_bytes(), ..Default::default() };
+        let result = principal.authorize_transaction_request(&TransactionRequest::Execute(execute));
+        result.map_err(|error| error.code)
+    };
+    assert_eq!(authorize_keys(cleaner.unwrap(), 1, 7), Ok(()));
+    assert_eq!(authorize_keys(cleaner.unwrap(), 1, 8), Err(ErrorCode::PermissionDenied));
+    assert_eq!(authorize_keys(cleaner.unwrap(), 2, 1), Err(ErrorCode::InvalidRequest));
+    assert_eq!(authorize_keys(create_storefront(), 1, 8), Ok(()));
+}
+
+#[test]
 fn equal_definitions_are_one_principal() {
     let storefront = create_storefront();
     assert_eq!(create_storefront(), storefront);

@@ -1,5 +1,6 @@
 //! Tests of the data model through its public interface.
 
+mod key_rows;
 mod limits;
 mod properties;
 mod semantics;

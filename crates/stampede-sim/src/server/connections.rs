@@ -96,7 +96,9 @@ impl Connections {
                 self.proxied_sockets.extend([(socket, other), (other, socket)]);
             }
             Packet::ClientHello => {
-                self.add_connection(socket, self.create_client_origin(socket));
+                let client = io.network.get_node(socket.to_remote());
+                let principal = *io.network.principals.get(&client).unwrap_or(&Principal::ADMIN);
+                self.add_connection(socket, self.create_client_origin(socket, principal));
                 Self::send_hello_reply(worker, socket, io);
             }
             // A server refuses too, so that the two meet again once either belongs to a cluster.
@@ -135,8 +137,8 @@ impl Connections {
         }
     }
 
-    pub fn create_client_origin(&self, socket: Socket) -> Origin {
-        let (worker_index, principal) = (self.worker_index, Principal::ADMIN);
+    pub fn create_client_origin(&self, socket: Socket, principal: Principal) -> Origin {
+        let worker_index = self.worker_index;
         Origin::Client(ClientHandle { worker_index, principal, connection_id: socket.0 })
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stampede_core::{LocalBatch, Output, Pressure, TurnIo, Worker};
 use stampede_protocol::id::ServerId;
+use stampede_protocol::principal::Principal;
 use stampede_protocol::time::Timestamp;
 use stampede_wal::{DiskBatch, LogPressure, SyncReport};
 
@@ -242,7 +243,8 @@ impl SimulatedIo<'_> {
             Input::Synced(report) => worker.handle_synced(report),
             Input::Shutdown => worker.begin_shutdown(),
             Input::Requests(bytes) => {
-                let origin = self.connections.create_client_origin(Socket(u32::MAX));
+                let origin =
+                    self.connections.create_client_origin(Socket(u32::MAX), Principal::ADMIN);
                 worker.handle_frames(origin, delay, &bytes).expect("every frame is valid");
             }
         }

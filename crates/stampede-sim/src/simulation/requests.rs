@@ -11,12 +11,14 @@ use stampede_protocol::admin::{PlannerRequest, PlannerResponse};
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
+use stampede_protocol::principal::Principal;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Row, RowKey, Transaction};
 
 use super::{LIVENESS_TIMEOUT, Simulation};
 use crate::calls::CallTicket;
 use crate::client::{Client, Requester, WALL_CLOCK_ORIGIN_US};
+use crate::message::Node;
 
 /// The pause between two rounds of probe writes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
@@ -43,6 +45,13 @@ impl Simulation {
         let reply = self.wait_for_reply(ticket);
         assert!(matches!(reply, Reply::Readiness(Ok(()))), "the client is not ready: {reply:?}");
         client_index
+    }
+
+    /// Reconnects a client as `principal`. Its proxied connections stay those of an administrator.
+    pub fn set_client_principal(&mut self, client_index: usize, principal: Principal) {
+        self.io.network.principals.insert(Node::Client(client_index), principal);
+        self.reset_connections(Node::Client(client_index), 1.0);
+        self.run_for(Duration::from_millis(200));
     }
 
     /// Returns the wall clock of a client without an offset.
@@ -151,8 +160,9 @@ impl Simulation {
         }
     }
 
+    /// Like [`Self::wait_for_reply`], for a raw request.
     #[track_caller]
-    fn wait_for_call(&mut self, ticket: Ticket) -> Result<CallResponse, Error> {
+    pub fn wait_for_call(&mut self, ticket: Ticket) -> Result<CallResponse, Error> {
         match self.wait_for_reply(ticket) {
             Reply::Call(result) => result,
             reply => panic!("{reply:?} is not the reply to a call"),

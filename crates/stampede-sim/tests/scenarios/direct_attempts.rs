@@ -78,6 +78,9 @@ fn wait_for_results(simulation: &mut Simulation, ticket: Ticket) -> Result<Vec<u
     match response?.decode() {
         ResponseBody::Transaction(TransactionResponse::Committed { results }) => Ok(results.into()),
         ResponseBody::Transaction(TransactionResponse::Aborted(error)) => Err(error),
+        ResponseBody::Transaction(TransactionResponse::Expired) => {
+            Err(Error::new(ErrorCode::OutcomeUnknown, "the id has expired"))
+        }
         body => panic!("{body:?} is not an outcome"),
     }
 }
@@ -365,9 +368,13 @@ fn repeated_execute_leaves_a_decided_attempt_alone() {
     let script = ScriptedAttempt::new(&mut simulation);
     script.send_prepare(&mut simulation);
     drop_commits(&mut simulation);
-    for _ in 0..2 {
-        script.send_execute(&mut simulation).unwrap();
-    }
+    script.send_execute(&mut simulation).unwrap();
+    assert_eq!(script.send_execute(&mut simulation).unwrap_err().code, ErrorCode::OutcomeUnknown);
+    // Under a cancelled id, the repeated attempt runs until its conclusion.
+    let id = script.id.map(|id| TransactionId { sequence: 1, ..id });
+    simulation.query_status(2, &StatusQuery::Id(id.unwrap())).unwrap();
+    let script = ScriptedAttempt { id, ..script };
+    assert_eq!(script.send_execute(&mut simulation).unwrap_err().code, ErrorCode::Cancelled);
     simulation.run_for(to_millis(10));
     assert_balances(&mut simulation, 2);
 }

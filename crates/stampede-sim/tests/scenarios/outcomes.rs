@@ -5,7 +5,9 @@ mod deadlines;
 mod delayed_requests;
 mod final_answers;
 mod key_reserve;
+mod key_rows;
 mod lifetimes;
+mod owners;
 mod records;
 mod short_retentions;
 

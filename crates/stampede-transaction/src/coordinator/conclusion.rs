@@ -9,6 +9,7 @@ use stampede_protocol::consistency::check_min_timestamp;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::TransactionId;
 use stampede_protocol::operation::{OperationKey, iterate_keys};
+use stampede_protocol::principal::Principal;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_store::Key;
@@ -17,13 +18,15 @@ use crate::caller::Caller;
 use crate::changes::write_changes;
 use crate::context::Context;
 use crate::coverage_marks::Mark;
-use crate::outcomes::{delete_confirmed_replies, record_outcome, respond_if_decided};
+use crate::outcomes::{delete_confirmed_replies, record_outcome, record_owner, respond_if_decided};
 
 /// What the home must know to end a transaction.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Identity {
     /// `None` for a request that has no outcome to record.
     pub id: Option<TransactionId>,
+    /// The sender of the request, or `None` if a status query has found no request.
+    pub principal: Option<Principal>,
     pub confirmed_sequence: u64,
     pub reservation: Option<u64>,
     /// The time at which the client stops waiting.
@@ -91,7 +94,10 @@ pub(super) fn conclude_transaction(
             let stamp = CommitStamp { timestamp, home: context.service.partition, vote: timestamp };
             write_changes(context, execution, None, Some(id), stamp);
         }
-        delete_confirmed_replies(context, id, identity.confirmed_sequence);
+        if let Some(principal) = identity.principal {
+            record_owner(context, id, principal);
+            delete_confirmed_replies(context, id, principal, identity.confirmed_sequence);
+        }
     }
     context.statistics.counters.count_response(&response, identity.id.is_none());
     match response {

@@ -66,7 +66,7 @@ use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::outcomes::{
     admit_reply, check_generation, check_id, check_outcome_growth, create_cancelled_error,
-    respond_if_decided, respond_to_resend,
+    create_used_id_error, respond_if_decided, respond_if_executed, respond_to_resend,
 };
 use crate::participant::{AnsweredRead, ReadShares};
 use crate::retry::{ISOLATION_DELAY, TimeoutEstimator};
@@ -166,8 +166,9 @@ impl Coordinator {
         let Execute { id, reservation, operations, .. } = *execute;
         if let Some(id) = id {
             check_id(context, id)?;
-            // A first copy almost never has an outcome, so it is tested only when it concludes.
-            if self.join_task(context, caller, id)
+            // A first copy almost never has a cancelled id, so that is tested only when it concludes.
+            if !execute.is_resend && respond_if_executed(context, caller, id)
+                || self.join_task(context, caller, id, operations)?
                 || execute.is_resend && respond_to_resend(context, caller, id)?
             {
                 return Ok(());
@@ -619,15 +620,31 @@ impl Coordinator {
         }
     }
 
-    /// Adds `caller` to the running attempt of `id`, if there is one (R11).
+    /// Adds `caller` to the running attempt of `id`, if there is one (R11). Fails if that has other
+    /// `operations` or another principal.
     #[inline]
-    fn join_task(&mut self, context: &mut Context, caller: Caller, id: TransactionId) -> bool {
+    fn join_task(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        id: TransactionId,
+        operations: &[u8],
+    ) -> Result<bool, Error> {
         if context.service.load.request_count == 0
             && context.primary.get_state().get_decisions().is_empty()
         {
-            return false;
+            return Ok(false);
         }
-        let Some(slot) = self.attempts.find_task(id) else { return false };
+        let Some(slot) = self.attempts.find_task(id) else { return Ok(false) };
+        if let Attempt::Running(task) = &self.attempts.slots[slot]
+            && (task.plan.get_request() != operations
+                || task
+                    .identity
+                    .principal
+                    .is_none_or(|owner| owner.name != caller.client.principal.name))
+        {
+            return Err(create_used_id_error(id));
+        }
         context.record_mark(Mark::ResendJoinedAttempt);
         if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
             &mut self.attempts.slots[slot]
@@ -642,7 +659,7 @@ impl Coordinator {
             }
             task.callers.push(caller);
         }
-        true
+        Ok(true)
     }
 
     /// Runs and concludes a transaction without participants. If it has to wait, returns the additions
@@ -695,7 +712,13 @@ impl Coordinator {
         context.sample_execution(&execution);
         conclude_transaction(
             context,
-            &Identity { id, confirmed_sequence, reservation, deadline },
+            &Identity {
+                id,
+                principal: Some(caller.client.principal),
+                confirmed_sequence,
+                reservation,
+                deadline,
+            },
             &[caller],
             result,
         );
@@ -802,7 +825,13 @@ impl Coordinator {
         }
         let task = Task {
             slot,
-            identity: Identity { id, confirmed_sequence, reservation, deadline },
+            identity: Identity {
+                id,
+                principal: Some(caller.client.principal),
+                confirmed_sequence,
+                reservation,
+                deadline,
+            },
             callers: SmallVec::from_buf([caller]),
             priority,
             start_time: context.now,

@@ -5,10 +5,10 @@
 
 mod status;
 
-use stampede_execution::Execution;
 use stampede_execution::key_lifetime::{
     DEFAULT_RETENTION_MS, MAX_CLOCK_SKEW_MS, ScaledDate, get_name, parse_date,
 };
+use stampede_execution::{Access, Execution, decode_row};
 use stampede_metadata::{
     ClockPair, DateFloor, FloorStep, KEY_FLOOR_GROUP, KeyFloor, OLD_CREATION_GROUP,
     OLD_HISTORY_GROUP, OLD_IMPORT_GROUP, OLD_MAX_CLOCK_SKEW_MS, OldHistory, SEEN_GENERATION_GROUP,
@@ -53,7 +53,8 @@ fn get_unix_ms(context: &Context) -> u64 {
     context.messenger.turn.unix_time.as_millis() as u64
 }
 
-/// Rejects the successful `execution` of `operations` if it inserts a dated key that may not execute.
+/// Rejects the successful `execution` of `operations` if it inserts a dated key that may not execute, or
+/// changes the outcome of a key.
 #[inline]
 pub(crate) fn check_new_keys(
     context: &mut Context,
@@ -61,8 +62,8 @@ pub(crate) fn check_new_keys(
     operations: &[u8],
 ) -> Result<(), Error> {
     for access in execution.get_accesses() {
-        if access.stored_length == 0 && is_key_group(access.key.group) && access.is_write() {
-            check_new_key(context, access.key).map_err(|error| {
+        if is_key_group(access.key.group) && access.is_write() {
+            check_key_write(context, access).map_err(|error| {
                 let Key { group, sort_key } = access.key;
                 let index = iterate_keys(operations)
                     .position(|key| (key.group, key.sort_key) == (group, sort_key));
@@ -74,6 +75,23 @@ pub(crate) fn check_new_keys(
 }
 
 #[inline(never)]
+fn check_key_write(context: &mut Context, access: &Access) -> Result<(), Error> {
+    let (key, row) = (access.key, access.get_staged_row());
+    if access.stored_length == 0 && !row.as_bytes().is_empty() {
+        return check_new_key(context, key);
+    }
+    let record = context.primary.get_state().get_store(Space::Rows).get(key);
+    let stored_expiry_ms = record.and_then(|record| decode_row(record.value).expiry_ms);
+    if is_failure(row) && !row.as_bytes().is_empty() && access.get_expiry_ms() >= stored_expiry_ms {
+        return Ok(());
+    }
+    let message = format!(
+        "an update of idempotency_key {} requires a recorded failure, and must not shorten its lifetime",
+        quote_bytes(get_name(key))
+    );
+    Err(Error::new(ErrorCode::InvalidRequest, message))
+}
+
 fn check_new_key(context: &mut Context, key: Key) -> Result<(), Error> {
     if !is_expired(context, key)? {
         return Ok(());

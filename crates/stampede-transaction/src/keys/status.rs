@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use stampede_execution::{Execution, decode_row};
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::frame::encode;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::idempotency::{
-    DEFAULT_KEY_RETENTION, DIGEST_FIELD, ERROR_FIELD, KEY_TABLE, KeyDate, KeyHorizon, KeyReport,
-    KeyRow, KeyStatus, PERIOD_START_FIELD, SettleKey, TABLES_FIELD, create_cancellation,
-    is_key_group,
+    DEFAULT_KEY_RETENTION, ERROR_FIELD, KEY_TABLE, KeyDate, KeyHorizon, KeyReport, KeyRow,
+    KeyStatus, PERIOD_START_FIELD, SettleKey, TABLES_FIELD, create_cancellation, is_key_group,
+    read_digest, read_recorded_error, require_stated_scope, to_stated_ttl_ms,
 };
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::mutation::Space;
@@ -209,8 +209,12 @@ fn close_key(
     {
         let mut update = transaction.update((KEY_TABLE, query.key, query.sort_key));
         let expiry_ms = closed.and_then(|closed| closed.expiry_ms).unwrap_or_default();
-        update.set_ttl_ms(period_ms.max(expiry_ms.saturating_sub(context.get_clock_ms())));
-        if closed.is_none() {
+        let remaining_ms = expiry_ms.saturating_sub(context.get_clock_ms());
+        // The default would limit a dated key to the servers' retention.
+        let keeps_lifetime = remaining_ms >= period_ms
+            || is_dated && closed.is_some() && period_ms == DEFAULT_RETENTION_MS;
+        update.set_ttl_ms(if keeps_lifetime { to_stated_ttl_ms(remaining_ms) } else { period_ms });
+        if closed.is_none_or(|closed| !closed.is_from_request) {
             update.set(ERROR_FIELD, encode_cancellation());
         }
         if let Some(start_ms) = period_start_ms {
@@ -269,11 +273,11 @@ pub(super) fn is_cancelled(state: &PartitionState, key: Key) -> bool {
 fn read_closed_key(record: Record) -> Option<ClosedKey> {
     let stored = decode_row(record.value);
     let row = RowRef::from_trusted_bytes(stored.row);
-    let error = row.get_field(ERROR_FIELD)?.as_bytes().and_then(|bytes| decode(bytes).ok());
+    let error = read_recorded_error(row)?;
     let period_start_ms = row.get_field(PERIOD_START_FIELD).and_then(ValueRef::as_integer);
     Some(ClosedKey {
-        error: error.unwrap_or_else(create_cancellation),
-        is_from_request: row.get_field(DIGEST_FIELD).is_some(),
+        error,
+        is_from_request: read_digest(row).is_some(),
         period_start_ms: period_start_ms.and_then(|start_ms| start_ms.try_into().ok()),
         expiry_ms: stored.expiry_ms,
     })
@@ -386,7 +390,11 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
         }
     });
     if let Some(row) = row {
-        check_source_tables(caller.client.principal, RowRef::from_trusted_bytes(row.fields))?;
+        let fields = RowRef::from_trusted_bytes(row.fields);
+        check_source_tables(caller.client.principal, fields)?;
+        if read_digest(fields).is_none() {
+            require_stated_scope(&operation)?;
+        }
     }
     // The floor has closed the key, and would refuse the client's cancellation.
     let cancellation = Row::new().with(ERROR_FIELD, encode_cancellation());

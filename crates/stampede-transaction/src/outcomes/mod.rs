@@ -6,6 +6,7 @@
 //! once they are older than the retention and their client generation is below the floor.
 
 mod abort_causes;
+mod owners;
 mod reply_expiry;
 
 use std::ops::{Bound, ControlFlow, RangeInclusive};
@@ -19,12 +20,15 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, LogIndex, TransactionId};
 use stampede_protocol::mutation::Space;
+use stampede_protocol::principal::Principal;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_replication::PrimaryHandle;
 use stampede_state::{Outcome, encode_client_group};
 use stampede_store::{Cursor, Key};
 
 use self::abort_causes::{find_abort_cause, record_abort_causes};
+use self::owners::{Ownership, find_ownership, is_block_user};
+pub(crate) use self::owners::{create_used_id_error, record_owner};
 pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
 use crate::admission::check_query_reserve;
@@ -68,6 +72,30 @@ pub(crate) fn respond_to_resend(
     Ok(respond_if_decided(context, caller, id, true))
 }
 
+/// Answers the first copy of a request if another request has executed under its `id`, and returns whether it
+/// did. The answer is `Expired`, because the other request may also be a resend that has overtaken this copy.
+#[inline]
+pub(crate) fn respond_if_executed(
+    context: &mut Context,
+    caller: Caller,
+    id: TransactionId,
+) -> bool {
+    let state = context.primary.get_state();
+    let is_executed = match state.get_outcome(id) {
+        Outcome::Unrecorded | Outcome::Expired => false,
+        Outcome::Committed => true,
+        Outcome::Aborted => {
+            let replies = state.get_store(Space::Replies);
+            let key = Key { group: &encode_client_group(id), sort_key: &id.sequence.to_be_bytes() };
+            replies.get(key).is_some() || find_abort_cause(replies, id).is_some()
+        }
+    };
+    if is_executed {
+        caller.hold_response(&mut context.primary, TransactionResponse::Expired);
+    }
+    is_executed
+}
+
 /// Returns whether the absence of an outcome for `id` proves nothing.
 fn is_outside_history(context: &Context, id: TransactionId) -> bool {
     let Outcomes { horizon, min_generation, .. } = context.service.outcomes;
@@ -108,7 +136,11 @@ pub(crate) fn record_outcome(
     let (outcome, has_reply) = match response {
         TransactionResponse::Committed { results } => (Outcome::Committed, !results.is_empty()),
         TransactionResponse::Aborted(error) => {
-            (Outcome::Aborted, error.code != ErrorCode::Cancelled)
+            // With an operation index, the code stands for `key_expired`.
+            (
+                Outcome::Aborted,
+                error.code != ErrorCode::Cancelled || error.operation_index.is_some(),
+            )
         }
         TransactionResponse::Expired => (Outcome::Expired, false),
     };
@@ -261,6 +293,15 @@ fn respond_with_outcome(
     needs_results: bool,
 ) {
     context.record_mark(Mark::RecordedOutcomeAnswered);
+    let principal = caller.client.principal;
+    let ownership = find_ownership(context, id, principal);
+    if ownership == Ownership::Foreign && (needs_results || is_block_user(context, id, principal)) {
+        let response = TransactionResponse::Aborted(create_used_id_error(id));
+        return caller.hold_response(&mut context.primary, response);
+    }
+    if (ownership, outcome, needs_results) == (Ownership::Unknown, Outcome::Committed, true) {
+        return caller.hold_response(&mut context.primary, TransactionResponse::Expired);
+    }
     let (group, sort_key) = (encode_client_group(id), id.sequence.to_be_bytes());
     let mut kept_sort_key = vec![KEPT_REPLY_PREFIX];
     encode(&mut kept_sort_key, &id);
@@ -290,8 +331,10 @@ fn respond_with_outcome(
         let timestamp = context.messenger.turn.commit_clock.get_latest();
         return caller.hold_commit(&mut context.primary, results, timestamp);
     }
-    if let (TransactionResponse::Aborted(error), false) = (&mut response, needs_results) {
-        caller.client.principal.redact_error(error);
+    if let TransactionResponse::Aborted(error) = &mut response
+        && (!needs_results || ownership != Ownership::Own)
+    {
+        principal.redact_error(error);
     }
     caller.hold_response(&mut context.primary, response);
 }
@@ -302,11 +345,12 @@ pub(crate) fn create_cancelled_error(id: TransactionId) -> Error {
 }
 
 /// Adds the deletion of some replies of the client of `id` below `confirmed_sequence` to the open
-/// entry.
+/// entry. A restricted `principal` confirms only its own.
 #[inline]
 pub(crate) fn delete_confirmed_replies(
     context: &mut Context,
     id: TransactionId,
+    principal: Principal,
     confirmed_sequence: u64,
 ) {
     let replies = context.primary.get_state().get_store(Space::Replies);
@@ -319,6 +363,11 @@ pub(crate) fn delete_confirmed_replies(
         .scan(group, (Bound::Unbounded, Bound::Excluded(&end[..])), false)
         .take(MAX_CONFIRMED_COUNT)
         .filter_map(|record| record.key.sort_key.try_into().ok().map(u64::from_be_bytes))
+        .filter(|&sequence| {
+            principal.has_all_actions()
+                || find_ownership(context, TransactionId { sequence, ..id }, principal)
+                    == Ownership::Own
+        })
         .collect();
     record_abort_causes(&mut context.primary, group, &sequences);
     for sequence in sequences {

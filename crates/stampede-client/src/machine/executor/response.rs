@@ -12,7 +12,7 @@ use stampede_protocol::encoding::read_varint;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::forwarding::FORWARDABLE_FLAG;
 use stampede_protocol::frame::{Frame, FrameError};
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{ClientId, PartitionId};
 use stampede_protocol::limits::MAX_FRAME_BYTES;
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::standby::STANDBY_REFUSAL_MESSAGE;
@@ -160,6 +160,9 @@ impl<C> Executor<C> {
                         RequestBody::Ping,
                         self.now,
                     );
+                } else if error.code == ErrorCode::Cancelled && self.try_replace_client(slot) {
+                    // The caller does not know the id yet, so the status query was not about this request.
+                    error.code = ErrorCode::Conflict;
                 }
                 self.handle_abort(slot, error);
             }
@@ -199,11 +202,22 @@ impl<C> Executor<C> {
             // Another server may not know the generation that the home requires.
             self.router.links.send_control(link, PartitionId::NONE, RequestBody::Ping, self.now);
         }
-        if request.kind == Kind::Write && request.history == History::NotExecuted {
-            let message = "the home refused the outdated generation of the transaction id";
+        if self.try_replace_client(slot) {
+            let message = "the home refused the transaction id, which is outdated or already used";
             return self.handle_abort(slot, Error::new(ErrorCode::Unavailable, message));
         }
         self.complete_request(slot, Answer::Expired);
+    }
+
+    /// Stops issuing ids like that of `slot`, if the home has rejected its only copy and it may get another id.
+    /// Returns whether that is the case.
+    fn try_replace_client(&mut self, slot: Slot) -> bool {
+        let request = &self.requests[slot];
+        let is_only_copy = request.kind == Kind::Write && request.history == History::NotExecuted;
+        if let Some(id) = request.id.filter(|_| is_only_copy) {
+            self.ids.replace_client(id, ClientId(self.retry_policy.draw_random()));
+        }
+        is_only_copy
     }
 
     /// Handles a logged abort, after which the id can never commit.

@@ -60,7 +60,7 @@ pub fn create_uuid_key(simulation: &mut Simulation) -> IdempotencyKey {
 }
 
 /// Returns whether the commit is a replay.
-fn execute_with_key(
+pub fn execute_with_key(
     simulation: &mut Simulation,
     transaction: &Transaction,
     key: &IdempotencyKey,

@@ -41,6 +41,9 @@ async fn copy_of_a_write_that_arrives_after_the_retention_overwrites_nothing() {
         status == 410 && body["status"] == "expired" && body["error"]["code"] == "key_expired"
     })
     .await;
+    let mut late_put = create_put(&uuid, 1);
+    late_put["deadline_unix_ms"] = json!(1);
+    assert_eq!(http.post(TRANSACTIONS, late_put).await.1["error"]["code"], "key_expired");
     assert_eq!(http.post(TRANSACTIONS, create_put(&generated_key, 1)).await.1["replayed"], true);
     for (key, expected) in [(uuid, "expired"), (generated_key, "committed")] {
         assert_eq!(
@@ -64,7 +67,10 @@ async fn write_is_refused_after_its_deadline_and_its_key_stays_open() {
     assert_eq!((status, &body["error"]["code"]), (503, &json!("timeout")), "{body}");
     assert_eq!(read_cart(&http).await, Value::Null);
     put["deadline_unix_ms"] = json!(u64::MAX);
-    assert_eq!(http.post(TRANSACTIONS, put).await.0, 200);
+    assert_eq!(http.post(TRANSACTIONS, put.clone()).await.0, 200);
+    put["deadline_unix_ms"] = json!(unix_ms + 50);
+    let (status, body) = http.post(TRANSACTIONS, put).await;
+    assert_eq!((status, &body["replayed"]), (200, &json!(true)), "{body}");
 }
 
 #[tokio::test]

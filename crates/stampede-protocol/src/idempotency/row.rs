@@ -1,0 +1,96 @@
+//! What the row of a key may hold, and how to read one.
+//!
+//! Release 0.2 stored any row that a client sent, so the readers do not rely on the validation.
+
+use super::{
+    DIGEST_FIELD, Digest, ERROR_FIELD, GeneratedKey, LABEL_FIELD, RESULTS_FIELD, TABLES_FIELD,
+    create_cancellation,
+};
+use crate::error::{Error, ErrorCode};
+use crate::frame::decode;
+use crate::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
+use crate::operation::validate_nested_row;
+use crate::result::{read_choice_result, read_get_result, read_scan_result, split_result};
+use crate::{Operation, Placeholder, RowRef, ValueRef, quote_bytes};
+
+/// Returns the digest in the key's `row`. A cancellation has none.
+pub fn read_digest(row: RowRef<'_>) -> Option<&[u8]> {
+    row.get_field(DIGEST_FIELD)?.as_bytes()
+}
+
+/// Returns whether the key's `row` records a failure or a cancellation instead of a commit.
+pub fn is_failure(row: RowRef) -> bool {
+    row.get_field(ERROR_FIELD).is_some() || read_digest(row).is_none()
+}
+
+/// Returns the error in the key's `row`, or `None` for a commit. A malformed error counts as a cancellation.
+pub fn read_recorded_error(row: RowRef) -> Option<Error> {
+    let decode_error = || decode(row.get_field(ERROR_FIELD)?.as_bytes()?).ok();
+    is_failure(row).then(|| decode_error().unwrap_or_else(create_cancellation))
+}
+
+/// Returns the encoded results in the key's `row`. Malformed ones count as not retained.
+pub fn read_retained_results(row: RowRef<'_>) -> &[u8] {
+    let results = row.get_field(RESULTS_FIELD).and_then(ValueRef::as_bytes);
+    results.filter(|results| are_results_valid(results)).unwrap_or_default()
+}
+
+fn are_results_valid(mut results: &[u8]) -> bool {
+    let is_valid = |row: RowRef| validate_nested_row(row.as_bytes()).is_ok();
+    while let Some(result) = split_result(&mut results) {
+        let is_valid = match (read_get_result(&mut { result }), read_scan_result(&mut { result })) {
+            (Ok(current), _) => current.is_none_or(|current| is_valid(current.row)),
+            (_, Ok(page)) => page.rows.iter().all(|scanned| is_valid(scanned.row.to_ref())),
+            _ => read_choice_result(&mut { result }).is_ok(),
+        };
+        if !is_valid {
+            return false;
+        }
+    }
+    results.is_empty()
+}
+
+/// Checks the `row` that the otherwise valid `insert` stores under a key.
+#[inline(never)]
+pub(crate) fn validate_key_row(insert: &Operation, row: RowRef) -> Result<(), Error> {
+    let is_table =
+        |table: ValueRef| table.as_bytes().is_some_and(|name| name.len() <= MAX_TABLE_NAME_BYTES);
+    let (mut has_digest, mut has_error) = (false, false);
+    for (field, value) in row.iterate() {
+        has_digest |= field == DIGEST_FIELD;
+        has_error |= field == ERROR_FIELD;
+        let is_valid = match (field, value) {
+            (DIGEST_FIELD, ValueRef::Bytes(digest)) => digest.len() == size_of::<Digest>(),
+            (ERROR_FIELD, ValueRef::Bytes(error)) => decode::<Error>(error).is_ok(),
+            (LABEL_FIELD, ValueRef::String(label)) => label.len() <= MAX_KEY_BYTES,
+            (RESULTS_FIELD, ValueRef::Placeholder(Placeholder::Results)) => true,
+            (TABLES_FIELD, ValueRef::List(tables)) => tables.iterate().all(is_table),
+            _ => false,
+        };
+        if !is_valid {
+            let field = quote_bytes(field.as_bytes());
+            let message = format!("field {field} of an idempotency key is unknown or malformed");
+            return Err(Error::new(ErrorCode::InvalidRequest, message));
+        }
+    }
+    if !has_digest && !has_error {
+        let message = "the row of an idempotency key requires a digest or an error";
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
+    if has_digest { Ok(()) } else { require_stated_scope(insert) }
+}
+
+/// Fails if a status query of release 0.1 may address the wrong row with `operation`. That release cannot state
+/// that a key has no scope.
+pub fn require_stated_scope(operation: &Operation) -> Result<(), Error> {
+    if !operation.sort_key.is_empty() || GeneratedKey::parse_name(operation.key).is_some() {
+        return Ok(());
+    }
+    let message = format!(
+        "key_scope is required, because no request without one has an outcome under idempotency_key {}; \
+         repeat the query with the key_scope of the request, or with an empty one from a client of release \
+         0.2 or later",
+        quote_bytes(operation.key)
+    );
+    Err(Error::new(ErrorCode::InvalidRequest, message))
+}
