@@ -91,11 +91,15 @@ impl Backup {
         Ok(row_count)
     }
 
-    /// Returns a hash that identifies this backup.
+    /// Returns a hash that identifies this backup. Two chains of a continuous backup yield different files
+    /// for one timestamp, which are the same backup.
     pub(crate) fn compute_fingerprint(&self) -> u32 {
-        let mut index = Vec::new();
-        encode(&mut index, &self.index);
-        xxh3_64(&index) as u32
+        let mut bytes = Vec::new();
+        match self.index.cut {
+            Some(cut) => encode(&mut bytes, &(self.index.info.cluster, cut)),
+            None => encode(&mut bytes, &self.index),
+        }
+        xxh3_64(&bytes) as u32
     }
 
     pub(crate) fn iterate_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {

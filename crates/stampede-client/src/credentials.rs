@@ -22,7 +22,7 @@ impl ClientOptions {
     }
 
     /// Reads the credential files. Returns whether the credentials have changed.
-    pub(crate) fn reload_credentials(&mut self) -> Result<bool, Error> {
+    pub fn reload_credentials(&mut self) -> Result<bool, Error> {
         let (files, mut has_changed) = (&mut self.credential_files, false);
         if let Some(path) = &files.token_file {
             let create_error = |cause: &dyn Display| create_file_error("token", path, cause);

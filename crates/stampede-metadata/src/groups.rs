@@ -2,13 +2,12 @@
 
 use stampede_protocol::handshake::AccessLevel;
 pub use stampede_protocol::image::CLOCK_GROUP;
+pub use stampede_protocol::log_read::LOG_READERS_GROUP;
 
 /// The metadata record of the restore that the partition awaits, an `Option<u64>`.
 pub const AWAITED_RESTORE_GROUP: &[u8] = b"awaited_restore";
 /// The metadata record that says whether the partition awaits a restore. The image replaces it.
 pub const AWAITING_RESTORE_GROUP: &[u8] = b"awaiting_restore";
-/// The metadata record of the readers that have a lease, a `Vec<ReaderName>`.
-pub const LOG_READERS_GROUP: &[u8] = b"log_readers";
 /// The group of the metadata record that holds the [`Role`](stampede_protocol::standby::Role).
 pub const ROLE_GROUP: &[u8] = b"role";
 /// The group of the metadata record with the size of the outcomes when a current limit was reached.

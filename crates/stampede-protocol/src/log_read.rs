@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, ClusterId, LogIndex, LogPosition};
 use crate::time::CommitTimestamp;
 
+/// The group of the metadata record that a partition has while any reader has a lease.
+pub const LOG_READERS_GROUP: &[u8] = b"log_readers";
 /// How long after a reader's last request a partition may keep its log for that reader.
 pub const LOG_LEASE_DURATION: Duration = Duration::from_secs(60);
 /// The highest [`LogRead::max_bytes`] that has an effect.
@@ -27,6 +30,9 @@ pub struct LogRead {
     pub min_timestamp: CommitTimestamp,
     /// The only tables whose rows are returned. If it is empty, all records are, which needs the admin token.
     pub tables: Vec<String>,
+    /// Whether the reader keeps running and resumes after an interruption. No other reader takes its lease.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub is_resumable: bool,
 }
 
 /// The answer to a [`LogRead`]. It leaves under R2, so its entries are committed.
@@ -47,6 +53,10 @@ pub struct LogPage<'a> {
     /// The changes of whole entries, as concatenated [`VersionedMutation`](crate::mutation::VersionedMutation)s.
     #[serde(with = "serde_bytes")]
     pub records: &'a [u8],
+    /// Name the primaries that have logged [`LogRead::after_index`] and `position`, or are 0 if that is unknown.
+    /// Servers that return to old disks repeat indexes and epochs, but not these.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub history_ids: [u64; 2],
 }
 
 /// A range of timestamps, at each of which the captured records yield the state of the whole cluster.
@@ -67,5 +77,6 @@ pub struct PartitionPosition {
     /// The last entry.
     pub index: LogIndex,
     /// The index of the last restore or forced recovery. After another one, the log may lack that entry.
+    /// It is XORed with the entry's [`LogPage::history_ids`], if that is known, so only equality has a meaning.
     pub recovery_index: LogIndex,
 }

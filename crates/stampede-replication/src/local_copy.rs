@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::{ImageAction, ImageEnd, ImagePart, ImageRequest};
+use stampede_protocol::log_read::LOG_READERS_GROUP;
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::{Acknowledgement, ImageDemand};
@@ -23,6 +24,10 @@ use crate::image::{
 };
 use crate::log::ReplicatedLog;
 use crate::record_writer::RecordWriter;
+
+/// Multiplies `Settings::max_log_bytes` while a reader has a lease. The product stays below the 4 GiB that a
+/// log can account for.
+const LEASED_LOG_FACTOR: u64 = 24;
 use crate::shared::disk::DiskRecord;
 use crate::{Context, SentPart, View};
 
@@ -297,7 +302,15 @@ impl LocalCopy {
     fn trim_log(&mut self, context: &mut Context<'_>) {
         let images = self.sender.iterate_images().chain(self.checkpointer.get_image());
         let reader_index = images.map(OutgoingImage::get_index).fold(LogIndex::MAX, LogIndex::min);
-        self.log.trim_entries(reader_index, context);
+        let mut max_bytes = context.turn.settings.max_log_bytes;
+        let lease_key = Key { group: LOG_READERS_GROUP, sort_key: &[] };
+        // A follower recovers by an image, but a backup would have a gap. The budget of the worker still holds.
+        if self.log.get_sealed_bytes() > max_bytes
+            && self.state.get_store(Space::Metadata).get(lease_key).is_some()
+        {
+            max_bytes = max_bytes.saturating_mul(LEASED_LOG_FACTOR);
+        }
+        self.log.trim_entries(reader_index, max_bytes, context);
     }
 
     /// Queues to copy the partition from `source`, unless this replica has reached `minimum`.

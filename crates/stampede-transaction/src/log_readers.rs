@@ -2,14 +2,19 @@
 //!
 //! A reader has a lease, which caps the index up to which all copies trim. Only the ids of the readers are
 //! replicated. A new primary trims nothing until each of them has returned, or its lease has ended.
+//!
+//! The same record names the latest primaries. If all copies return to old disks, a new primary logs other
+//! entries at the indexes that a reader has, and the reader sees another name for its position.
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use stampede_metadata::{
     LOG_READERS_GROUP, ReaderName, delete_record, read_metadata, to_key, write_metadata,
 };
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::RELEASE_MISMATCH_HINT;
+use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, read_trailing_field};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::image::check_table_selection;
 use stampede_protocol::log_read::{LOG_LEASE_DURATION, LogPage, LogRead, MAX_LOG_PAGE_BYTES};
@@ -25,14 +30,50 @@ use crate::coordinator::adopt_min_timestamp;
 use crate::expiry::log_clock_if_used;
 use crate::service::Timer;
 
-/// The most leases of one access level.
+/// The most leases of one access level, for resumable readers and for the others.
 const MAX_LEASE_COUNT: usize = 8;
 /// A further reader takes the lease of one that has been silent for this long.
 const MIN_LEASE_DURATION: Duration = Duration::from_secs(2);
 
+/// A reader that has missed this many primaries copies the partition again.
+const MAX_HISTORY_LENGTH: usize = 16;
+
+/// The value of [`LOG_READERS_GROUP`].
+#[derive(Default, Serialize, Deserialize)]
+struct ReaderRecord {
+    readers: Vec<ReaderName>,
+    /// The first index and the id of each of the latest primaries, in ascending order. It is empty below
+    /// [`ClusterVersion::SECOND`].
+    #[serde(deserialize_with = "read_trailing_field")]
+    history: Vec<(LogIndex, u64)>,
+}
+
+impl ReaderRecord {
+    fn load(context: &Context) -> Self {
+        read_metadata(context.primary.get_state(), LOG_READERS_GROUP).unwrap_or_default()
+    }
+
+    /// Returns the id of the primary that has logged the entry `index`, or 0.
+    fn find_history_id(&self, index: LogIndex) -> u64 {
+        self.history
+            .iter()
+            .rfind(|&&(first_index, _)| first_index <= index)
+            .map_or(0, |&(_, id)| id)
+    }
+
+    fn lacks_primary(&self, context: &Context) -> bool {
+        context.messenger.view.cluster_version >= ClusterVersion::SECOND
+            && self
+                .history
+                .last()
+                .is_none_or(|&(index, _)| index < context.primary.get_barrier_index())
+    }
+}
+
 /// Keeps the entries after `retained_index` for one reader.
 pub(crate) struct LogLease {
     reader: ReaderName,
+    is_resumable: bool,
     retained_index: LogIndex,
     renewed_at: Timestamp,
 }
@@ -46,11 +87,13 @@ pub(crate) fn handle_log_read(
     let request: LogRead = decode_request(bytes, "log")?;
     check_table_selection(&request.tables, caller.client.principal)?;
     check_capacity(context)?;
-    renew_lease(
-        context,
-        (caller.client.principal.get_precedence(), request.reader_id),
-        request.retained_index,
-    )?;
+    renew_lease(context, (caller.client.principal.get_precedence(), request.reader_id), &request)?;
+    let mut record = ReaderRecord::load(context);
+    // The cluster version may have risen since the lease began.
+    if record.lacks_primary(context) {
+        log_readers(context);
+        record = ReaderRecord::load(context);
+    }
     context.finish_dated_entry();
     context.finish_entry();
     // A timestamp that is far ahead makes the servers exchange their clocks, and only delays the cut.
@@ -74,6 +117,8 @@ pub(crate) fn handle_log_read(
         resolved_timestamp: is_complete.then_some(resolved_timestamp),
         position,
         records: &records,
+        history_ids: [request.after_index, position.map_or(0, |position| position.index)]
+            .map(|index| record.find_history_id(index)),
     };
     hold_value(context, caller, page);
     Ok(())
@@ -95,10 +140,17 @@ pub(crate) fn release_lease(
 
 /// Takes over the leases of the partition's earlier primaries, whose indexes are unknown.
 pub(crate) fn inherit_leases(context: &mut Context) {
-    let readers: Vec<ReaderName> =
-        read_metadata(context.primary.get_state(), LOG_READERS_GROUP).unwrap_or_default();
-    let create_lease = |reader| LogLease { reader, retained_index: 0, renewed_at: context.now };
-    context.service.log_leases = readers.into_iter().map(create_lease).collect();
+    let record = ReaderRecord::load(context);
+    let create_lease = |reader| LogLease {
+        reader,
+        is_resumable: true,
+        retained_index: 0,
+        renewed_at: context.now,
+    };
+    context.service.log_leases = record.readers.iter().copied().map(create_lease).collect();
+    if !record.readers.is_empty() && record.lacks_primary(context) {
+        log_readers(context);
+    }
     apply_leases(context);
 }
 
@@ -119,14 +171,18 @@ pub(crate) fn create_marker_error() -> Error {
 fn renew_lease(
     context: &mut Context,
     reader: ReaderName,
-    retained_index: LogIndex,
+    &LogRead { retained_index, is_resumable, .. }: &LogRead,
 ) -> Result<(), Error> {
     let (now, leases) = (context.now, &mut context.service.log_leases);
-    let renewed = LogLease { reader, retained_index, renewed_at: now };
-    if let Some(lease) = leases.iter_mut().find(|lease| lease.reader == reader) {
+    let renewed = LogLease { reader, is_resumable, retained_index, renewed_at: now };
+    if let Some(lease) =
+        leases.iter_mut().find(|lease| (lease.reader, lease.is_resumable) == (reader, is_resumable))
+    {
         *lease = renewed;
     } else {
-        let indexes = (0..leases.len()).filter(|&index| leases[index].reader.0 == reader.0);
+        let indexes = (0..leases.len()).filter(|&index| {
+            (leases[index].reader.0, leases[index].is_resumable) == (reader.0, is_resumable)
+        });
         if indexes.clone().count() >= MAX_LEASE_COUNT
             && let Some(oldest_index) = indexes.min_by_key(|&index| leases[index].renewed_at)
         {
@@ -138,6 +194,7 @@ fn renew_lease(
             }
             leases.remove(oldest_index);
         }
+        leases.retain(|lease| lease.reader != reader);
         leases.push(renewed);
         log_readers(context);
         // The lifetimes in a cut count from the last logged clock.
@@ -158,8 +215,15 @@ fn log_readers(context: &mut Context) {
     let readers = Vec::from_iter(context.service.log_leases.iter().map(|lease| lease.reader));
     if readers.is_empty() {
         delete_record(&mut context.primary, Space::Metadata, to_key(LOG_READERS_GROUP));
-    } else {
+    } else if context.messenger.view.cluster_version < ClusterVersion::SECOND {
         write_metadata(&mut context.primary, LOG_READERS_GROUP, &readers);
+    } else {
+        let mut record = ReaderRecord { readers, ..ReaderRecord::load(context) };
+        if record.lacks_primary(context) {
+            record.history.drain(..record.history.len().saturating_sub(MAX_HISTORY_LENGTH - 1));
+            record.history.push((context.primary.get_barrier_index(), context.issue_timestamp().0));
+        }
+        write_metadata(&mut context.primary, LOG_READERS_GROUP, &record);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Polls the logs of all partitions, and derives the cuts (R32).
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use stampede_protocol::client::ResponseBody;
@@ -8,7 +9,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClusterId, Lineage, LogIndex, PartitionId, ServerId};
 use stampede_protocol::image::{ImageMessage, ImagePart};
-use stampede_protocol::log_read::{LogPage, LogRead, MAX_LOG_PAGE_BYTES};
+use stampede_protocol::log_read::{LOG_LEASE_DURATION, LogPage, LogRead, MAX_LOG_PAGE_BYTES};
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::routing::RoutingTable;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
@@ -25,8 +26,12 @@ use crate::error::create_response_error;
 const POLL_GROUP_COUNT: usize = 61;
 /// The limit of a page, unless the partition's last one was large.
 const MIN_PAGE_BYTES: u32 = 64 << 10;
-/// A larger page holds what this rate delivers in the shortest round trip.
+/// A larger page holds at least what this rate delivers in the shortest round trip.
 const PARTITION_BYTES_PER_S: f64 = 100e6;
+/// The limit of a partition's pages grows only while they take less than this, so that none times out.
+const MAX_PAGE_DURATION: Duration = Duration::from_secs(1);
+/// How often a paused capture renews its leases.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(LOG_LEASE_DURATION.as_secs() / 4);
 /// The sum of the limits of all requested pages.
 const MAX_REQUESTED_BYTES: u64 = 256 << 20;
 
@@ -37,14 +42,14 @@ enum Progress {
     Copying,
     /// Its image is complete, and no primary has confirmed that the log continues it.
     Copied(Lineage),
-    /// A primary with this recovery index has continued it.
+    /// A primary has continued it. See [`PartitionPosition::recovery_index`].
     Following(LogIndex),
 }
 
 struct PendingRead {
     max_bytes: u32,
     sent_at: Timestamp,
-    /// Whether another image has begun since.
+    /// Whether another image has begun since, or the read only renews the lease.
     is_obsolete: bool,
 }
 
@@ -59,7 +64,8 @@ struct Partition {
     resolved_timestamp: Option<CommitTimestamp>,
     pending_read: Option<PendingRead>,
     is_due: bool,
-    has_large_pages: bool,
+    /// The limit of its next page.
+    max_page_bytes: u32,
 }
 
 /// The capture protocol, as a state machine.
@@ -79,6 +85,9 @@ pub struct Capture {
     requested_bytes: u64,
     min_round_trip: Duration,
     is_paused: bool,
+    /// When the leases are renewed, if the capture stays paused.
+    next_renewal_at: Timestamp,
+    due_renewals: Range<u16>,
     events: VecDeque<CaptureEvent>,
     failures: VecDeque<CaptureFailure>,
 }
@@ -107,7 +116,7 @@ impl Capture {
                 resolved_timestamp: None,
                 pending_read: None,
                 is_due: false,
-                has_large_pages: false,
+                max_page_bytes: MIN_PAGE_BYTES,
             }
         };
         Self {
@@ -125,6 +134,8 @@ impl Capture {
             requested_bytes: 0,
             min_round_trip: Duration::MAX,
             is_paused: false,
+            next_renewal_at: Timestamp::default(),
+            due_renewals: 0..0,
             events: VecDeque::new(),
             failures: VecDeque::new(),
         }
@@ -138,6 +149,10 @@ impl Capture {
     /// Advances the time. The other inputs use the time of the last call.
     pub fn handle_time(&mut self, now: Timestamp) {
         self.now = now;
+        if !self.is_paused || now >= self.next_renewal_at {
+            self.next_renewal_at = now + RENEWAL_INTERVAL;
+            self.due_renewals = 0..if self.is_paused { self.partitions.len() as u16 } else { 0 };
+        }
         if now < self.next_poll_at {
             return;
         }
@@ -172,9 +187,12 @@ impl Capture {
             Ok(_) if read.is_obsolete => {}
             Ok(page) => {
                 self.min_round_trip = self.min_round_trip.min(self.now - read.sent_at);
+                self.partitions[usize::from(id.0)].max_page_bytes =
+                    self.choose_page_bytes(&read, &page);
                 self.handle_page(id, page);
             }
             Err(error) => {
+                self.partitions[usize::from(id.0)].max_page_bytes = MIN_PAGE_BYTES;
                 self.failures.push_back(CaptureFailure { partition: id, is_image: false, error })
             }
         }
@@ -214,7 +232,7 @@ impl Capture {
         self.images.handle_source_failure(server, error);
     }
 
-    /// Stops or resumes all reading. The requests that are under way still yield events.
+    /// Stops or resumes all reading, but keeps the leases. The requests that are under way still yield events.
     pub fn set_paused(&mut self, is_paused: bool) {
         self.is_paused = is_paused;
         self.images.set_paused(is_paused);
@@ -295,28 +313,31 @@ impl Capture {
     }
 
     fn poll_read(&mut self) -> Option<CaptureAction> {
-        while !self.is_paused && self.requested_bytes < MAX_REQUESTED_BYTES {
-            let id = self.due_partitions.pop_front()?;
+        while self.requested_bytes < MAX_REQUESTED_BYTES {
+            let id = if self.is_paused {
+                PartitionId(self.due_renewals.next()?)
+            } else {
+                self.due_partitions.pop_front()?
+            };
             let partition = &mut self.partitions[usize::from(id.0)];
-            partition.is_due = false;
+            partition.is_due &= self.is_paused;
             if partition.pending_read.is_some() || matches!(partition.progress, Progress::Copying) {
                 continue;
             }
-            let large_bytes = (self.min_round_trip.as_secs_f64() * PARTITION_BYTES_PER_S) as u32;
-            let max_bytes = if partition.has_large_pages { large_bytes } else { 0 };
-            let Partition { index, confirmed_index, .. } = *partition;
+            let Partition { index, confirmed_index, max_page_bytes, .. } = *partition;
             let request = LogRead {
                 reader_id: self.reader_id,
                 after_index: index,
                 retained_index: if self.options.is_resumable { confirmed_index } else { index },
-                max_bytes: max_bytes.clamp(MIN_PAGE_BYTES, MAX_LOG_PAGE_BYTES),
+                max_bytes: if self.is_paused { 0 } else { max_page_bytes },
                 min_timestamp: self.max_clock,
                 tables: self.options.tables.clone(),
+                is_resumable: self.options.is_resumable,
             };
             partition.pending_read = Some(PendingRead {
                 max_bytes: request.max_bytes,
                 sent_at: self.now,
-                is_obsolete: false,
+                is_obsolete: self.is_paused,
             });
             self.requested_bytes += u64::from(request.max_bytes);
             let mut bytes = Vec::new();
@@ -324,6 +345,23 @@ impl Capture {
             return Some(CaptureAction::ReadLog(id, bytes));
         }
         None
+    }
+
+    /// Returns the limit of the page after `page`, which has answered `read`. A page leaves after a round of
+    /// commits (R2), so it reaches the end of a busy log only if it holds more than the writes of that round.
+    fn choose_page_bytes(&self, read: &PendingRead, page: &LogPage) -> u32 {
+        let is_full = page.position.is_some() && page.resolved_timestamp.is_none();
+        // The records of other tables also count toward the limit.
+        let used_bytes = if is_full { read.max_bytes } else { page.records.len() as u32 };
+        let max_bytes = if self.now - read.sent_at >= MAX_PAGE_DURATION {
+            used_bytes / 2
+        } else if used_bytes >= MIN_PAGE_BYTES / 2 {
+            let link_bytes = (self.min_round_trip.as_secs_f64() * PARTITION_BYTES_PER_S) as u32;
+            link_bytes.max(used_bytes.saturating_mul(2))
+        } else {
+            0
+        };
+        max_bytes.clamp(MIN_PAGE_BYTES, MAX_LOG_PAGE_BYTES)
     }
 
     fn decode_page<'a>(&self, body: ResponseBody<'a>) -> Result<LogPage<'a>, Error> {
@@ -348,10 +386,12 @@ impl Capture {
         self.max_clock = self.max_clock.max(page.clock);
         self.cut.client_generation = self.cut.client_generation.max(page.client_generation);
         let partition = &mut self.partitions[usize::from(id.0)];
-        // A forced recovery may have lost entries that were emitted, and the entries before a promotion have
+        // A forced recovery or old disks may have lost entries that were emitted. Those before a promotion have
         // the versions of another cluster. A stream can pass either barrier, so `partition.index` proves nothing.
         let is_same_log = match partition.progress {
-            Progress::Following(recovery_index) => page.recovery_index == recovery_index,
+            Progress::Following(expected) => {
+                [0, page.history_ids[0]].contains(&(expected ^ page.recovery_index))
+            }
             Progress::Copied(lineage) => {
                 Some(page.recovery_index) <= partition.image_start_index
                     && page.position.is_none_or(|position| position.epoch.get_lineage() == lineage)
@@ -364,14 +404,18 @@ impl Capture {
         }
         let Some(position) = page.position else {
             // The primary may be new, and another copy may still have the entries.
+            // A stream does not name its history, so the next page defines that again.
+            if let Progress::Following(expected) = &mut partition.progress {
+                *expected = page.recovery_index;
+            }
             return self.images.request_stream(id, Some(partition.index));
         };
         if let Progress::Copied(_) = partition.progress {
             self.cut.min_timestamp = self.cut.min_timestamp.max(page.clock);
         }
-        partition.progress = Progress::Following(page.recovery_index);
+        let history_id = if position.index >= partition.index { page.history_ids[1] } else { 0 };
+        partition.progress = Progress::Following(page.recovery_index ^ history_id);
         partition.resolved_timestamp = partition.resolved_timestamp.max(page.resolved_timestamp);
-        partition.has_large_pages = page.records.len() >= MIN_PAGE_BYTES as usize / 2;
         self.images.close_stream(id);
         self.emit_log(id, position.index, page.records);
         if page.resolved_timestamp.is_none() {

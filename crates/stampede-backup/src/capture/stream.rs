@@ -229,6 +229,8 @@ impl CaptureStream {
         let server =
             servers.get(&id).cloned().unwrap_or(ServerInfo { id, ..ServerInfo::default() });
         let source = Source { server, requests, messages: self.message_sender.clone() };
+        // The files may have been rotated. One that is being replaced is read again at the next attempt.
+        self.options.reload_credentials().ok();
         let task = source.serve_connection(proxy_addresses, self.cluster.id, self.options.clone());
         self.source_tasks.spawn(task.map(move |result| (id, result)));
         self.sources.insert(id, sender);

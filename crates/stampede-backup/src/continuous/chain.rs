@@ -15,6 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use super::BackupMetrics;
 use super::location::{Chain, Location, Object};
 use super::manifest::{ChainEnd, ChainSummary, EntryRanges, FULL_POSITION_PERIOD, Manifest};
+use super::upload_limit::UploadLimit;
 use super::verify::verify_chain;
 use crate::BackupError;
 use crate::capture::{
@@ -41,6 +42,7 @@ pub(super) struct ChainOutput {
     pub chain: Chain,
     pub metrics: Arc<BackupMetrics>,
     pub max_manifest_bytes: u64,
+    pub upload_limit: Arc<UploadLimit>,
     /// Set once the chain is found to have entries that release 0.2.0 may have omitted.
     pub has_unproven_entries: Arc<AtomicBool>,
 }
@@ -57,7 +59,9 @@ impl ChainOutput {
             .await
             .map_err(std::io::Error::from)?;
         let path = locate(self.chain, object.checksum);
-        while let Err(error) = self.location.create_object(&path, &object).await {
+        while let Err(error) =
+            self.upload_limit.run_upload(self.location.create_object(&path, &object)).await
+        {
             let BackupError::Store(error) = error else { return Err(error) };
             self.metrics.write_failure_count.inc();
             tracing::warn!("cannot write {path}, and will retry: {error}");
@@ -263,7 +267,8 @@ impl ChainWriter {
             positions: (0..).zip(position.partitions.iter().copied()).filter(is_listed).collect(),
             entries: Some(entries),
         };
-        let output = self.output.clone();
+        // A manifest does not wait behind the changes of the next one.
+        let output = ChainOutput { upload_limit: Arc::default(), ..self.output.clone() };
         self.pending_end = Some(Box::pin(async move {
             manifest.object_checksums.resize(uploads.len(), 0);
             while let Some(upload) = uploads.join_next().await {
@@ -301,7 +306,7 @@ impl ChainWriter {
         let (chain, capture) = (self.output.chain, self.stream.get_capture_mut());
         if let count @ 1.. = std::mem::take(&mut self.recopied_count) {
             tracing::error!(
-                "the backup has fallen behind the servers' logs, or a forced recovery has changed them: copying {count} \
+                "the backup has fallen behind the servers' logs, or a forced recovery or old disks have changed them: copying {count} \
                  partitions again; no time until they are copied can be restored"
             );
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::ClientOptions;
 use stampede_protocol::id::ClusterId;
 use stampede_protocol::time::CommitTimestamp;
@@ -22,6 +23,8 @@ use crate::BackupError;
 use crate::file::get_unix_time;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// The number of chains whose ends a start reads at once.
+const CHAIN_READ_CONCURRENCY: usize = 8;
 const DELETION_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A new base is also due once the changes exceed this multiple of the last one, and the size below. That
 /// bounds the work of a restore.
@@ -44,6 +47,16 @@ struct RunningChain {
     summary: watch::Receiver<ChainSummary>,
     has_unproven_entries: Arc<AtomicBool>,
     task: AbortHandle,
+}
+
+/// What a start finds of one chain.
+enum StoredChain {
+    Intact(ChainEnd),
+    /// It has no manifest.
+    Empty,
+    Damaged,
+    /// Its deletion has begun.
+    Deleted,
 }
 
 /// The result of one listing of the chains.
@@ -107,62 +120,60 @@ pub async fn follow_cluster(
 }
 
 impl Follower<'_> {
+    /// Reads the chains, the newest first. Its writer starts before the others are read, because the servers
+    /// keep their logs only until its lease ends.
     async fn resume_chains(&mut self) -> Result<(), BackupError> {
         let chains = self.location.list_chains().await?;
         self.cluster_id = read_cluster_id(&self.location, &chains).await?;
-        let (mut ends, mut empty_chain) = (BTreeMap::new(), None);
-        for &chain in &chains {
-            self.chains.insert(chain, None);
-            if self.location.is_deleted(chain).await? {
-                self.deletions.spawn(delete_chain(self.location.clone(), chain));
-                continue;
-            }
-            match read_chain_end(&self.location, chain).await {
-                Ok(Some(end)) => {
-                    self.chains.insert(chain, end.summary.timestamps);
-                    end.summary.timestamps.inspect(|&[_, last]| self.metrics.record_cut(last));
-                    ends.insert(chain, end);
+        self.chains.extend(chains.iter().map(|&chain| (chain, None)));
+        let (location, last_chain) = (self.location.clone(), chains.last().copied());
+        let reads = stream::iter(chains.into_iter().rev());
+        let mut stored_chains = reads
+            .map(|chain| read_stored_chain(location.clone(), chain))
+            .buffered(CHAIN_READ_CONCURRENCY);
+        // The next complete chain is resumed unless it reaches `min_end`.
+        let (mut min_end, mut new_chain) = (CommitTimestamp::MAX, self.get_next_chain());
+        while let Some((chain, stored)) = stored_chains.try_next().await? {
+            let is_last = Some(chain) == last_chain;
+            match stored {
+                StoredChain::Intact(end) => {
+                    let timestamps = end.summary.timestamps;
+                    self.chains.insert(chain, timestamps);
+                    timestamps.inspect(|&[_, last]| self.metrics.record_cut(last));
+                    let is_behind = timestamps.is_some_and(|[_, last]| last < min_end);
+                    if let Some([first, _]) = timestamps {
+                        min_end = if is_last { first } else { CommitTimestamp::ZERO };
+                    }
+                    if is_last || is_behind {
+                        self.resume_chain(chain, end).await?;
+                    }
                 }
-                Ok(None) => empty_chain = Some(chain),
-                Err(error @ BackupError::Damaged(_)) => {
-                    tracing::error!("{chain} cannot be continued: {error}")
+                // It may have a running writer, and two writers conflict only within a chain.
+                StoredChain::Empty if is_last => new_chain = chain,
+                StoredChain::Deleted => {
+                    _ = self.deletions.spawn(delete_chain(location.clone(), chain))
                 }
-                Err(error) => return Err(error),
-            }
-        }
-        for chain in self.select_resumed_chains() {
-            match ends.remove(&chain) {
-                Some(end) if end.may_omit_entries => {
-                    tracing::error!(
-                        "{chain} cannot be continued, because release 0.2.0 has stopped while its output was slow; \
-                         no time until the next base is complete can be restored"
-                    );
-                    self.metrics.recopied_count.inc_by(end.summary.cluster.partition_count.into());
-                }
-                Some(end) => {
-                    tracing::info!("resuming {chain}");
-                    self.start_writer(chain, Some(end)).await?;
-                }
-                None => {}
+                StoredChain::Empty | StoredChain::Damaged => {}
             }
         }
-        let last_chain = self.chains.keys().next_back();
-        if self.running_chains.last().is_none_or(|running| Some(&running.chain) != last_chain) {
-            // A chain without a manifest may have a running writer. Two writers conflict only within a chain.
-            let reused = empty_chain.filter(|chain| Some(chain) == last_chain);
-            self.start_chain(reused.unwrap_or(self.get_next_chain())).await?;
+        self.running_chains.sort_by_key(|running| running.chain);
+        if self.running_chains.last().is_none_or(|running| Some(running.chain) != last_chain) {
+            self.start_chain(new_chain).await?;
         }
         Ok(())
     }
 
-    /// Returns the last chain, after the previous complete one unless that reaches its first timestamp.
-    fn select_resumed_chains(&self) -> Vec<Chain> {
-        let Some((&chain, timestamps)) = self.chains.last_key_value() else { return Vec::new() };
-        let mut earlier = self.chains.range(..chain).rev();
-        let previous = earlier.find_map(|(&chain, timestamps)| Some((chain, (*timestamps)?[1])));
-        let previous =
-            previous.filter(|&(_, last)| timestamps.is_none_or(|[first, _]| last < first));
-        previous.map(|(chain, _)| chain).into_iter().chain([chain]).collect()
+    async fn resume_chain(&mut self, chain: Chain, end: ChainEnd) -> Result<(), BackupError> {
+        if end.may_omit_entries {
+            tracing::error!(
+                "{chain} cannot be continued, because release 0.2.0 has stopped while its output was slow; \
+                 no time until the next base is complete can be restored"
+            );
+            self.metrics.recopied_count.inc_by(end.summary.cluster.partition_count.into());
+            return Ok(());
+        }
+        tracing::info!("resuming {chain}");
+        self.start_writer(chain, Some(end)).await
     }
 
     fn get_next_chain(&self) -> Chain {
@@ -187,6 +198,7 @@ impl Follower<'_> {
             chain,
             metrics: Arc::clone(&self.metrics),
             max_manifest_bytes: self.options.max_manifest_bytes,
+            upload_limit: Arc::default(),
             has_unproven_entries: Arc::clone(&has_unproven_entries),
         };
         let writer = ChainWriter::connect(self.client_options, output, end).await?;
@@ -302,6 +314,22 @@ impl Follower<'_> {
         }
         let first = self.chains.values().flatten().next().map(|&[first, _]| first);
         self.metrics.record_oldest_cut(first.unwrap_or_default());
+    }
+}
+
+async fn read_stored_chain(
+    location: Location,
+    chain: Chain,
+) -> Result<(Chain, StoredChain), BackupError> {
+    if location.is_deleted(chain).await? {
+        return Ok((chain, StoredChain::Deleted));
+    }
+    match read_chain_end(&location, chain).await {
+        Err(error @ BackupError::Damaged(_)) => {
+            tracing::error!("{chain} cannot be continued: {error}");
+            Ok((chain, StoredChain::Damaged))
+        }
+        end => Ok((chain, end?.map_or(StoredChain::Empty, StoredChain::Intact))),
     }
 }
 

@@ -10,7 +10,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fmt, io};
 
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::stream::BoxStream;
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -25,6 +26,8 @@ const MAGIC: &[u8; 16] = b"STAMPEDE OBJECT\n";
 const CHAIN_PREFIX: &str = "base-";
 /// The highest ratio of the sizes of an LZ4 block's content and of the block.
 const MAX_COMPRESSION_RATIO: usize = 255;
+/// The number of names in one page of a listing of S3.
+const LISTING_PAGE_LENGTH: u64 = 1000;
 /// A writer stores the changes of one manifest while it writes the previous one, so a crash can lose both.
 const MAX_UNWRITTEN_MANIFEST_COUNT: u64 = 2;
 
@@ -197,31 +200,47 @@ impl Location {
         Ok(chains)
     }
 
-    /// Returns the names below `prefix` that sort after `offset`.
-    async fn list_names(&self, prefix: String, offset: &str) -> Result<Vec<String>, BackupError> {
+    /// Returns the names below `prefix` that sort after `offset`. S3 sends each page when it is needed.
+    async fn list_names(
+        &self,
+        prefix: String,
+        offset: &str,
+    ) -> Result<BoxStream<'static, Result<String, BackupError>>, BackupError> {
         if let Some(directory) = &self.directory {
             let list_entries = |directory: &std::path::Path| {
                 Ok(Vec::from_iter(read_directory(directory)?.iter().filter_map(get_name)))
             };
             let mut names = access_path(directory.join(prefix), list_entries).await?;
             names.retain(|name| name.as_str() > offset);
-            return Ok(names);
+            return Ok(futures_util::stream::iter(names).map(Ok).boxed());
         }
         let (path, name_offset) = (Path::from(prefix.as_str()), prefix.len() + 1);
         let objects = self.store.list_with_offset(Some(&path), &path.clone().join(offset));
-        let names = objects
-            .map_ok(|object| object.location.as_ref().get(name_offset..).unwrap_or("").to_owned());
-        Ok(names.try_collect().await?)
+        let names = objects.map_ok(move |object| {
+            object.location.as_ref().get(name_offset..).unwrap_or("").to_owned()
+        });
+        Ok(names.err_into().boxed())
+    }
+
+    /// Returns the sequence numbers of the manifests of `chain`, from `first_sequence` on.
+    async fn stream_manifests(
+        &self,
+        chain: Chain,
+        first_sequence: u64,
+    ) -> Result<impl Stream<Item = Result<u64, BackupError>> + Unpin, BackupError> {
+        let parse_name = move |name: String| {
+            let is_exact =
+                |&sequence: &u64| chain.locate_manifest(sequence).filename() == Some(&name);
+            std::future::ready(Ok(name.parse().ok().filter(is_exact)))
+        };
+        let offset =
+            first_sequence.checked_sub(1).map_or("0".to_owned(), |last| format!("{last:012}"));
+        Ok(self.list_names(format!("{chain}/manifests"), &offset).await?.try_filter_map(parse_name))
     }
 
     /// Returns the sequence numbers of the manifests of `chain`.
     pub(super) async fn list_manifests(&self, chain: Chain) -> Result<BTreeSet<u64>, BackupError> {
-        let parse_name = |name: &String| {
-            let sequence = name.parse().ok()?;
-            (chain.locate_manifest(sequence).filename() == Some(name)).then_some(sequence)
-        };
-        let names = self.list_names(format!("{chain}/manifests"), "0").await?;
-        Ok(names.iter().filter_map(parse_name).collect())
+        self.stream_manifests(chain, 0).await?.try_collect().await
     }
 
     /// Returns the sequence number and the checksum of each object of changes, from `first_sequence` on.
@@ -236,7 +255,8 @@ impl Location {
             (chain.locate_changes(object.0, object.1).filename() == Some(name)).then_some(object)
         };
         let offset = format!("{first_sequence:012}");
-        let names = self.list_names(format!("{chain}/changes"), &offset).await?;
+        let names: Vec<_> =
+            self.list_names(format!("{chain}/changes"), &offset).await?.try_collect().await?;
         Ok(names.iter().filter_map(parse_name).collect())
     }
 
@@ -245,7 +265,19 @@ impl Location {
         &self,
         chain: Chain,
     ) -> Result<Option<u64>, BackupError> {
-        Ok(self.list_manifests(chain).await?.pop_last())
+        // S3 would list a chain of six hours in about 90 pages, one after the other. A search finds the last one.
+        let (mut start, mut end) = (0, None);
+        while self.directory.is_none() && end.is_none_or(|end| end > start + LISTING_PAGE_LENGTH) {
+            let middle = end.map_or(LISTING_PAGE_LENGTH.max(16 * start), |end| start.midpoint(end));
+            match self.stream_manifests(chain, middle).await?.try_next().await? {
+                Some(sequence) => start = sequence,
+                None => end = Some(middle),
+            }
+        }
+        let sequences = self.stream_manifests(chain, start).await?;
+        sequences
+            .try_fold(None, async |last: Option<u64>, sequence| Ok(last.max(Some(sequence))))
+            .await
     }
 
     /// Returns whether `chain` has changes that the manifests up to `last_sequence` do not list. Fails if they
@@ -332,6 +364,18 @@ impl Location {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn search_finds_the_last_manifest_also_behind_missing_ones() {
+        let location =
+            Location { store: Arc::new(object_store::memory::InMemory::new()), directory: None };
+        assert_eq!(location.find_last_sequence(Chain(1)).await.unwrap(), None);
+        for sequence in [0, 1, 999, 1000, 1001, 15_999, 16_000, 86_400, 86_401, 5_000_000] {
+            let path = Chain(1).locate_manifest(sequence);
+            location.create_object(&path, &Object::encode(&[])).await.unwrap();
+            assert_eq!(location.find_last_sequence(Chain(1)).await.unwrap(), Some(sequence));
+        }
+    }
 
     #[test]
     fn every_flipped_byte_and_every_truncation_is_detected() {

@@ -13,6 +13,7 @@ mod manifest;
 mod metrics;
 #[cfg(test)]
 mod reader_tests;
+mod upload_limit;
 mod verify;
 
 use std::time::Duration;

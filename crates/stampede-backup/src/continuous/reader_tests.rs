@@ -168,6 +168,23 @@ async fn chain_that_ends_after_its_successor_holds_the_last_cut() {
 }
 
 #[tokio::test]
+async fn time_in_two_chains_is_one_backup_to_a_repeated_restore() {
+    let directory = create_two_chains(30).await;
+    let compute_fingerprint = async |timestamp| {
+        let options =
+            ExtractOptions { timestamp: Some(CommitTimestamp(timestamp)), ..Default::default() };
+        let (location, file) =
+            (Location::open(directory.path()).unwrap(), tempfile::tempfile().unwrap());
+        extract_backup(&location, options, file.try_clone().unwrap(), &|_, _, _| ()).await.unwrap();
+        Backup::open(file, &|_, _, _| ()).unwrap().compute_fingerprint()
+    };
+    let expected = compute_fingerprint(22).await;
+    fs::remove_dir_all(directory.path().join("base-00000002")).unwrap();
+    assert_eq!(compute_fingerprint(22).await, expected);
+    assert_ne!(compute_fingerprint(23).await, expected);
+}
+
+#[tokio::test]
 async fn chains_of_two_clusters_restore_nothing() {
     let directory = create_two_chains(22).await;
     let mut foreign = TestChain::new(&directory, 3, 30);

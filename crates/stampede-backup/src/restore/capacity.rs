@@ -17,9 +17,10 @@ use stampede_protocol::peer::GrowthLimit;
 use crate::BackupError;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The capacity for rows varies with a server's buffers, so the data may take this part of the
-/// allowance above the memory limit.
-const MEMORY_ALLOWANCE_BYTES: u64 = 256 << 20;
+/// A server refuses each further part at its memory limit, so this part of its capacity, up to the size below,
+/// is left for the buffers of the images in transit.
+const MEMORY_RESERVE_DIVISOR: u64 = 16;
+const MAX_MEMORY_RESERVE_BYTES: u64 = 256 << 20;
 /// A server refuses growth only above its disk limit, so its backup may take this part of the margin.
 const DISK_ALLOWANCE_DIVISOR: u64 = 8;
 
@@ -67,12 +68,26 @@ fn check_server(
     (max_bytes, limit): (u64, GrowthLimit),
     required_bytes: u64,
 ) -> Result<(), BackupError> {
-    let allowance_bytes = match limit {
-        GrowthLimit::Disk => max_bytes / DISK_ALLOWANCE_DIVISOR,
-        _ => MEMORY_ALLOWANCE_BYTES,
+    let reserve_bytes = MAX_MEMORY_RESERVE_BYTES.min(max_bytes / MEMORY_RESERVE_DIVISOR);
+    let (max_bytes, allowance_bytes) = match limit {
+        GrowthLimit::Disk => (max_bytes, max_bytes / DISK_ALLOWANCE_DIVISOR),
+        _ => (max_bytes - reserve_bytes, 0),
     };
     if required_bytes.saturating_sub(max_bytes) > allowance_bytes {
         return Err(BackupError::InsufficientCapacity { server, limit, required_bytes, max_bytes });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_that_leaves_no_memory_for_buffers_is_refused() {
+        let check = |required_mib: u64| {
+            check_server(ServerId(1), (1 << 30, GrowthLimit::Memory), required_mib << 20)
+        };
+        assert!(check(900).is_ok() && check(1000).is_err());
+    }
 }

@@ -269,11 +269,15 @@ impl ReplicatedLog {
     }
 
     /// Forgets the entries that neither a follower nor a reader at `reader_index` needs, and those
-    /// that exceed the partition's budget.
+    /// that exceed the partition's budget of `max_bytes`.
     #[inline]
-    pub fn trim_entries(&mut self, reader_index: LogIndex, context: &mut Context<'_>) {
+    pub fn trim_entries(
+        &mut self,
+        reader_index: LogIndex,
+        max_bytes: u64,
+        context: &mut Context<'_>,
+    ) {
         let mut index = self.trim_index.min(reader_index);
-        let max_bytes = context.turn.settings.max_log_bytes;
         if self.get_sealed_bytes() > max_bytes {
             context.record_mark(Mark::LogTrimmedAheadOfReader);
             index = index.max(self.find_excess_index(max_bytes));

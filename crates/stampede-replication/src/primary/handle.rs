@@ -72,6 +72,11 @@ impl<'a> PrimaryHandle<'a> {
         self.copy.get_recovery_index()
     }
 
+    /// Returns the index of the first entry of this primary.
+    pub fn get_barrier_index(&self) -> LogIndex {
+        self.primary.barrier_index
+    }
+
     /// Returns the index of the entry that [`Self::open_entry`] adds to, and so the version of its writes.
     #[inline]
     pub fn get_next_index(&self) -> LogIndex {

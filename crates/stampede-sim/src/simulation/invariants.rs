@@ -49,6 +49,11 @@ impl InvariantChecker {
 }
 
 impl Simulation {
+    /// Records that all servers have returned to old disks, so that their logs continue no earlier state.
+    pub fn record_cluster_rollback(&mut self) {
+        self.invariants.partitions.clear();
+    }
+
     /// Records which copies of `partition` the operator gives up by requesting `quorum`.
     pub(crate) fn record_forced_quorum(&mut self, partition: PartitionId, quorum: &ForcedQuorum) {
         if let ForcedQuorum::NewLineage { superseded_recoveries, .. } = quorum {

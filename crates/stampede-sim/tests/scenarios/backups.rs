@@ -12,6 +12,7 @@ mod additions;
 mod continuous;
 mod feeds;
 mod forced_elections;
+mod log_leases;
 mod restores;
 mod standby;
 mod table_scans;

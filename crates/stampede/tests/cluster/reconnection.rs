@@ -88,3 +88,22 @@ async fn new_cluster_at_the_same_addresses_is_used_only_after_its_restore() {
     client.execute(&increment).await.unwrap();
     assert_eq!(read_counter(&client, "key").await, Ok(2));
 }
+
+#[tokio::test]
+async fn capture_copies_partitions_with_rotated_credentials() {
+    let mut cluster = TestCluster::start_with(|options| options.has_tls = true).await;
+    let directory = cluster.get_options().get_credentials_directory();
+    let mut options = cluster.create_client_options(AccessLevel::Admin);
+    options.load_token_file(directory.join("admin.token")).unwrap();
+    options.load_ca_file(directory.join("ca.pem")).unwrap();
+
+    cluster.kill_all();
+    let replacement = tempfile::tempdir().unwrap();
+    generate_credentials(replacement.path(), &[]).unwrap();
+    for name in ["admin.token", "ca.pem", "server.pem", "server.key"] {
+        fs::copy(replacement.path().join(name), directory.join(name)).unwrap();
+    }
+    cluster.get_credentials().unwrap().reload_files().unwrap();
+    cluster.restart_all_and_wait().await;
+    stampede_backup::capture_backup(&options, &[], std::io::sink(), &|_, _, _| ()).await.unwrap();
+}
