@@ -298,16 +298,21 @@ impl LocalCopy {
         self.sender.wake_streams(context);
     }
 
+    /// Returns whether a backup, an export or a standby reads the log.
+    pub(crate) fn has_log_lease(&self) -> bool {
+        self.state
+            .get_store(Space::Metadata)
+            .get(Key { group: LOG_READERS_GROUP, sort_key: &[] })
+            .is_some()
+    }
+
     #[inline(never)]
     fn trim_log(&mut self, context: &mut Context<'_>) {
         let images = self.sender.iterate_images().chain(self.checkpointer.get_image());
         let reader_index = images.map(OutgoingImage::get_index).fold(LogIndex::MAX, LogIndex::min);
         let mut max_bytes = context.turn.settings.max_log_bytes;
-        let lease_key = Key { group: LOG_READERS_GROUP, sort_key: &[] };
         // A follower recovers by an image, but a backup would have a gap. The budget of the worker still holds.
-        if self.log.get_sealed_bytes() > max_bytes
-            && self.state.get_store(Space::Metadata).get(lease_key).is_some()
-        {
+        if self.log.get_sealed_bytes() > max_bytes && self.has_log_lease() {
             max_bytes = max_bytes.saturating_mul(LEASED_LOG_FACTOR);
         }
         self.log.trim_entries(reader_index, max_bytes, context);

@@ -7,6 +7,7 @@ use stampede_protocol::routing::Route;
 
 use crate::consensus::Consensus;
 use crate::image::IncomingImage;
+use crate::log::EntryBuffer;
 use crate::log::continuation::Continuation;
 use crate::shared::disk::DiskRecord;
 use crate::{Context, LocalCopy, Replica};
@@ -25,6 +26,8 @@ pub struct ReplicaReplay {
     has_base: bool,
     /// The last entry of the newest record with entries, which a [`Continuation`] follows.
     written_index: LogIndex,
+    /// The [`DiskRecord::LeasedEntries`] so far, until they reach the end of their image.
+    leased_entries: Option<EntryBuffer>,
 }
 
 impl ReplicaReplay {
@@ -89,7 +92,20 @@ impl ReplicaReplay {
                     saved_at,
                 );
             }
-            DiskRecord::Uptime(_) | DiskRecord::Ceiling(_) => {}
+            DiskRecord::LeasedEntries { previous, epoch, entries } if copy.log.has_copy() => {
+                let earlier = self
+                    .leased_entries
+                    .take()
+                    .filter(|earlier| earlier.get_last_position() == previous);
+                let mut earlier = earlier.unwrap_or_else(|| {
+                    let mut buffer = EntryBuffer::new(context.turn.settings.log_segment_bytes);
+                    buffer.reset_to(previous);
+                    buffer
+                });
+                earlier.append_entries(epoch, entries);
+                self.leased_entries = copy.log.prepend_entries(earlier);
+            }
+            DiskRecord::Uptime(_) | DiskRecord::Ceiling(_) | DiskRecord::LeasedEntries { .. } => {}
         }
         Ok(())
     }

@@ -1,11 +1,13 @@
 //! A checkpoint: an image of a replica's own copy, which lets the server drop its earlier records.
 
-use stampede_protocol::id::LogPosition;
+use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_protocol::handshake::Durability;
+use stampede_protocol::id::{LogIndex, LogPosition};
 use stampede_protocol::image::ImagePart;
 
 use super::{ImageSource, ImageWriter, OutgoingImage};
 use crate::coverage_marks::Mark;
-use crate::log::EntryRun;
+use crate::log::{EntryRun, ReplicatedLog};
 use crate::record_writer::create_entries_record;
 use crate::shared::disk::{DiskRecord, DiskWriter};
 use crate::{Context, LocalCopy};
@@ -87,6 +89,7 @@ impl LocalCopy {
             );
             return CheckpointStep::Written { skip_work_bytes: 0 };
         }
+        let has_log_lease = self.has_log_lease();
         let source = ImageSource { log: &self.log, state: &self.state };
         let checkpoint = self.checkpointer.running.get_or_insert_with(|| {
             let (image, writer) = (OutgoingImage::new(source, false), ImageWriter::new(partition));
@@ -109,6 +112,14 @@ impl LocalCopy {
             Some(ImagePart::Aborted) => self.checkpointer.cancel_checkpoint(disk),
             Some(ImagePart::End(end)) => {
                 checkpoint.writer.write_part(ImagePart::End(end), context);
+                if has_log_lease && can_save_leased_entries(context) {
+                    write_leased_entries(
+                        &mut checkpoint.writer,
+                        &self.log,
+                        end.position.index,
+                        context,
+                    );
+                }
                 // With the uncommitted entries in the image, a cycle needs next to no space in the log.
                 let (mut index, last) = (end.position.index, self.log.get_last_position());
                 while index < last.index {
@@ -150,5 +161,30 @@ impl LocalCopy {
             let record = create_entries_record(&self.log, end.index, run);
             self.switch_to_image(checkpoint.writer, &record, end.index, context);
         }
+    }
+}
+
+/// Returns whether this is the final checkpoint of a server without a log on disk, and all of its memory would
+/// fit on the disk. So the entries for readers never take the space of the rows.
+fn can_save_leased_entries(context: &Context<'_>) -> bool {
+    let resources = &context.turn.resources;
+    context.turn.settings.durability == Durability::Memory
+        && context.cluster.cluster_version >= ClusterVersion::SECOND
+        && resources.resident_bytes <= resources.max_disk_data_bytes
+}
+
+/// Writes the entries of `log` up to `end_index`, where the image of `writer` has ended.
+fn write_leased_entries(
+    writer: &mut ImageWriter,
+    log: &ReplicatedLog,
+    end_index: LogIndex,
+    context: &mut Context<'_>,
+) {
+    let mut previous = log.get_base();
+    while previous.index < end_index {
+        let EntryRun { epoch, last_index, bytes, .. } = log.get_run(previous.index, end_index);
+        writer
+            .write_record(&DiskRecord::LeasedEntries { previous, epoch, entries: bytes }, context);
+        previous = LogPosition { epoch, index: last_index };
     }
 }

@@ -265,6 +265,11 @@ impl EntryBuffer {
         self.tail.ends.push(self.tail.bytes.len() as u32);
     }
 
+    /// Appends the complete entries in `bytes`.
+    pub fn append_entries(&mut self, epoch: Epoch, bytes: &[u8]) {
+        Entry::iterate(bytes).for_each(|entry| self.append_entry(epoch, entry));
+    }
+
     /// Gives the next entry, which belongs to `epoch` and must follow at once, at least `index`.
     #[inline]
     pub fn skip_to(&mut self, index: LogIndex, epoch: Epoch) {

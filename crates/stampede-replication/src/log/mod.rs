@@ -254,6 +254,15 @@ impl ReplicatedLog {
         self.configurations.insert(0, (end.configuration_index, end.configuration));
     }
 
+    /// Takes the `earlier` entries if they end at the base, and no entry follows that. Returns them otherwise.
+    pub fn prepend_entries(&mut self, earlier: EntryBuffer) -> Option<EntryBuffer> {
+        if [earlier.get_last_position(), self.get_last_position()] != [self.get_base(); 2] {
+            return Some(earlier);
+        }
+        (self.trim_index, self.entries) = (earlier.get_base().index, earlier);
+        None
+    }
+
     /// Becomes the log of a tombstone at `position`.
     pub fn delete_copy(&mut self, position: LogPosition) {
         self.entries.reset_to(position);

@@ -47,6 +47,14 @@ pub enum DiskRecord<'a> {
     Uptime(ProcessTime),
     /// No replica of this server has relied on a higher closed timestamp. It concerns all partitions.
     Ceiling(CommitTimestamp),
+    /// Entries of one epoch that the preceding image includes, and that a reader of the log still needs. Consecutive
+    /// records lead up to the end of that image. It needs cluster version 2.
+    LeasedEntries {
+        previous: LogPosition,
+        epoch: Epoch,
+        #[serde(with = "serde_bytes")]
+        entries: &'a [u8],
+    },
 }
 
 impl FrameBody for DiskRecord<'_> {

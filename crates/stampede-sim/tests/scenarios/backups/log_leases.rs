@@ -4,6 +4,7 @@ use stampede_client::Target;
 use stampede_client::machine::Reply;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::frame::encode;
+use stampede_protocol::handshake::Durability;
 use stampede_protocol::log_read::LogRead;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_protocol::{Row, Transaction};
@@ -130,4 +131,26 @@ fn cuts_advance_beside_a_partition_that_writes_several_pages_in_each_round() {
     let cut_us = capture.iterate_cuts().next_back().unwrap().timestamp.to_unix_us();
     let age_us = simulation.get_wall_clock_us() - cut_us;
     assert!(age_us < 250_000, "the last cut is {age_us} us old");
+}
+
+#[test]
+fn graceful_stop_without_a_log_on_disk_keeps_the_unread_entries() {
+    let mut simulation = create_cluster(Options::new(1, 3).with_durability(Durability::Memory));
+    let (servers, mut capture) = (simulation.list_servers(), start_capture(&mut simulation));
+    capture.save_position();
+    // The second checkpoint holds entries from before the first.
+    for _ in 0..2 {
+        for number in 0..4 {
+            simulation.execute(1, &create_put(&simulation, &number.to_string(), 50_000)).unwrap();
+        }
+        servers.iter().for_each(|&server| simulation.stop_server(server));
+        simulation.wait_until("all servers exit", |simulation| {
+            servers.iter().all(|&server| !simulation.is_running(server))
+        });
+        simulation.audit();
+    }
+    capture.restart_command(&mut simulation);
+    assert_no_gap(&mut capture, &mut simulation);
+    let cut = capture.iterate_cuts().next_back().unwrap();
+    assert_eq!(capture.load_backup(cut.timestamp).images[0].snapshot.get_row_count(), 5);
 }

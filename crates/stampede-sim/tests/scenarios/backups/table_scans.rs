@@ -131,6 +131,7 @@ fn log_of_one_table_holds_nothing_of_another() {
     let read_log = |simulation: &mut Simulation, partition, after_index| {
         let (mut request, tables) = (Vec::new(), vec![TABLE.to_owned()]);
         let read = LogRead {
+            is_resumable: false,
             reader_id: 1,
             after_index,
             retained_index: after_index,
