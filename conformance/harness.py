@@ -22,8 +22,8 @@ DRIVER_COMMANDS: dict[str, list[str | Path]] = {
     "java": ["java", "-cp", f"{DRIVER_DIRECTORY}/java:{DRIVER_DIRECTORY}/java/*", "Driver"],
     "go": [DRIVER_DIRECTORY / "go/driver"],
 }
-DRIVER_TOKEN = "conformance-driver"
-"""Servers without tokens ignore it. It tells a relay which connections are those of a driver."""
+CALLER_OFFSET, CLIENT_CALLERS = 7, (b"\x00", b"\x02")
+"""The kind of caller in a `Hello` tells drivers from servers and from the suite's own proxy."""
 
 DRIVER_TIMEOUT_S = 180
 RELAY_HOST, SERVER_HOST = "127.0.7.1", "127.0.7.2"
@@ -61,7 +61,8 @@ class Relay:
     def _serve_caller(self, caller: socket.socket) -> None:
         address = (SERVER_HOST, self.port)
         with contextlib.suppress(OSError), caller, socket.create_connection(address) as server:
-            is_driver = DRIVER_TOKEN.encode() in caller.recv(4096, socket.MSG_PEEK)
+            hello = caller.recv(4096, socket.MSG_PEEK)
+            is_driver = hello[CALLER_OFFSET : CALLER_OFFSET + 1] in CLIENT_CALLERS
             upload = threading.Thread(
                 target=self._copy_bytes, args=[caller, server, is_driver, True]
             )
@@ -88,13 +89,16 @@ class Relay:
 
 
 class Cluster:
-    """Three servers, each behind a relay."""
+    """Three servers, each behind a relay, and a proxy whose connections lose nothing."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.relays = [Relay() for _ in range(3)]
         self.addresses = ",".join(f"{RELAY_HOST}:{relay.port}" for relay in self.relays)
         self._servers = [self._start_server(relay.port) for relay in self.relays]
+        self.proxy_socket = directory / "proxy.sock"
+        command: list[str | Path] = [BINARY, "proxy", "--socket", self.proxy_socket]
+        self._proxy = subprocess.Popen(command, stdout=subprocess.DEVNULL)
 
     def run_command(self, *arguments: str) -> str:
         """Return the output of the command line."""
@@ -133,7 +137,9 @@ class Cluster:
         return any(content in relay.lost_bytes for relay in self.relays)
 
     def close(self) -> None:
-        """End the servers and the relays."""
+        """End the proxy, the servers and the relays."""
+        self._proxy.kill()
+        self._proxy.wait()
         for server, relay in zip(self._servers, self.relays, strict=True):
             server.kill()
             server.wait()

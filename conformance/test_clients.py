@@ -10,7 +10,7 @@ import uuid
 
 import pytest
 import stampede
-from harness import BINARY, DRIVER_COMMANDS, DRIVER_TOKEN, Cluster, run_driver, run_local_cluster
+from harness import BINARY, DRIVER_COMMANDS, Cluster, run_driver, run_local_cluster
 from stampede import Transaction
 
 REQUEST_TIMEOUT_MS = 1500
@@ -35,7 +35,7 @@ def secure_cluster(tmp_path_factory):
 
 @pytest.fixture
 def client(cluster):
-    with stampede.Client(cluster.addresses, timeout=60) as client:
+    with stampede.Client(f"{cluster.addresses},unix:{cluster.proxy_socket}", timeout=60) as client:
         yield client
 
 
@@ -54,7 +54,7 @@ def start_scenario(language, cluster, table):
     with contextlib.ExitStack() as drivers:
 
         def start_scenario(scenario, argument="", timeout_ms=60_000, **variables):
-            defaults = {"STAMPEDE_CLUSTER": cluster.addresses, "STAMPEDE_TOKEN": DRIVER_TOKEN}
+            defaults = {"STAMPEDE_CLUSTER": cluster.addresses, "STAMPEDE_TOKEN": "wrong-token"}
             arguments = [scenario, table, str(argument), str(timeout_ms)]
             return drivers.enter_context(run_driver(language, arguments, defaults | variables))
 
@@ -165,6 +165,13 @@ def test_token_decides_what_a_tls_client_may_do(run_scenario, secure_cluster):
     for name, expected in [("read-only", "access_denied"), ("read-write", "ok")]:
         variables["STAMPEDE_TOKEN_FILE"] = str(credentials / f"{name}.token")
         assert run_scenario("put_row", 1, **variables) == [expected]
+
+
+def test_token_is_not_sent_without_tls(run_scenario, cluster):
+    with cluster.lose_requests():
+        assert run_scenario("put_row", 1, timeout_ms=REQUEST_TIMEOUT_MS) == ["retryable"]
+        assert any(relay.lost_bytes for relay in cluster.relays)
+        assert not cluster.has_lost_bytes(b"wrong-token")
 
 
 def test_write_that_was_never_sent_is_retryable(run_scenario, cluster, client, table):
@@ -362,7 +369,7 @@ def test_cancelled_write_cannot_follow_a_later_write(
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_interrupted_command_prints_its_key(cluster, client, table, signal_number):
     command = [BINARY, "put", table, "account", "{}", "--json", "--timeout-ms=60000"]
-    variables = {"STAMPEDE_CLUSTER": cluster.addresses, "STAMPEDE_TOKEN": DRIVER_TOKEN}
+    variables = {"STAMPEDE_CLUSTER": cluster.addresses}
     with (
         cluster.lose_responses(after_request=table.encode()),
         subprocess.Popen(command, env=variables, stdout=subprocess.PIPE) as process,

@@ -313,6 +313,7 @@ public final class Driver {
     call.cancel(false);
     synchronizeWithSuite("cancelled");
     client.execute(List.of(createCart(2))).join();
+    scanTable();
   }
 
   private void readStaleReference() {

@@ -238,6 +238,7 @@ const scenarios: Record<string, () => Promise<void>> = {
     await synchronizeWithSuite("cancelled");
     const transactionId = (await printOutcome(call))?.transactionId;
     await client.execute(new Transaction().put(table, "cart", { row: { quantity: 2 } }));
+    await openConnections();
     await printOutcome(query);
     console.log(transactionId);
   },

@@ -272,6 +272,8 @@ async def cancel_write() -> None:
     await asyncio.wait([task])
     await synchronize_with_suite("cancelled")
     await client.execute(Transaction().put(table, "cart", row={"quantity": 2}))
+    # A resend would leave as soon as the connection to its server is open.
+    await open_connections()
 
 
 async def pass_generator() -> None:

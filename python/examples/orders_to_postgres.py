@@ -7,11 +7,12 @@ python shop.py
 python orders_to_postgres.py postgresql://localhost/shop
 
 A feed delivers a page again until the next read acknowledges it. So each page is one PostgreSQL
-transaction, which also stores the last position of each partition, and skips what is not above it.
+transaction, which also stores the last position of each partition, and skips the repeats.
 """
 
 import argparse
 import json
+import math
 from decimal import Decimal
 
 import psycopg
@@ -41,10 +42,40 @@ ON CONFLICT (feed, partition) DO UPDATE SET position = excluded.position
 """
 
 
+def convert_value(value: object) -> object:
+    """Return `value` in a form that the JSON of PostgreSQL can hold and query.
+
+    Bytes become hexadecimal text, NaN and the infinities become text, and NUL becomes U+FFFD.
+    """
+    match value:
+        case bytes():
+            return value.hex()
+        case float() if not math.isfinite(value):
+            return json.dumps(value)
+        case str():
+            return value.replace("\0", "\N{REPLACEMENT CHARACTER}")
+        case list():
+            return [convert_value(item) for item in value]
+        case dict():
+            return {convert_value(name): convert_value(item) for name, item in value.items()}
+    return value
+
+
 def convert_change(change: Change) -> tuple[object, ...]:
-    """Return the row of `order_events` for `change`. A field of bytes becomes hexadecimal text."""
-    fields = None if change.row is None else json.dumps(change.row, default=bytes.hex)
+    """Return the row of `order_events` for `change`."""
+    fields = None if change.row is None else json.dumps(convert_value(change.row))
     return change.key, change.sort_key, change.kind, fields, change.commit_time_us
+
+
+def extract_commit_time(position: int) -> int:
+    """Return the commit time in `position`, or 0 if it has none."""
+    return position >> 32 & (2**64 - 1) if position >= 2**127 else 0
+
+
+def is_new_position(position: int, last_position: int) -> bool:
+    """Return whether a change is no repeat. After an `import`, only its time may be higher."""
+    is_later = extract_commit_time(position) > extract_commit_time(last_position)
+    return position > last_position or is_later
 
 
 def store_page(database: psycopg.Connection, feed: str, page: FeedPage) -> None:
@@ -58,7 +89,7 @@ def store_page(database: psycopg.Connection, feed: str, page: FeedPage) -> None:
         changes = [
             change
             for change in page.changes
-            if change.position > positions.get(change.partition, -1)
+            if is_new_position(change.position, int(positions.get(change.partition, -1)))
         ]
         with cursor.copy(COPY_EVENTS) as events:
             for change in changes:

@@ -221,7 +221,8 @@ class Shop:
         if order["coupon"] is not None:
             payment.delete("coupon_holds", order["coupon"], order_id, conditions=[{"exists": True}])
         paid_order = {**order, "state": "paid", "paid_at": COMMIT_TIME}
-        payment.put("orders", shopper, order_id, row=paid_order)
+        # A hold can outlive its order, for which a repeat of this webhook has returned False.
+        payment.put("orders", shopper, order_id, row=paid_order, conditions=[{"exists": True}])
         try:
             self.client.execute(payment, until_settled=True)
         except ConditionFailedError as error:

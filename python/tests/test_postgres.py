@@ -1,6 +1,7 @@
 """The example that streams orders into a real PostgreSQL server."""
 
 import contextlib
+import math
 import os
 import runpy
 import shutil
@@ -9,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from types import SimpleNamespace
 
 import psycopg
 import pytest
@@ -81,3 +83,38 @@ def test_each_change_is_stored_once_through_crashes(private_servers, database_ur
         subprocess.run(command, env=environment, check=True, timeout=60)
         events = database.execute("SELECT shopper, fields FROM order_events ORDER BY 1, event_id")
         assert events.fetchall() == sorted(expected_events, key=lambda event: event[0])
+
+
+def test_every_value_is_stored_and_can_be_queried(private_servers, database_url):
+    addresses = [server["address"] for server in private_servers]
+    environment = {**os.environ, "STAMPEDE_CLUSTER": ",".join(addresses)}
+    subprocess.run(
+        [BINARY, "feed", "create", "postgres", "--table=orders"], env=environment, check=True
+    )
+    row = {"state": "paid", "values": [math.nan, math.inf, -math.inf, {"a\0": "b\0"}, b"\xff"]}
+    with stampede.Client(addresses) as client:
+        client.execute(
+            stampede.Transaction().put("orders", "ada", "1", row=row), until_settled=True
+        )
+    subprocess.run([sys.executable, EXAMPLE, database_url], env=environment, check=True, timeout=60)
+    with psycopg.connect(database_url) as database:
+        events = database.execute("SELECT fields->>'state', fields->'values' FROM order_events")
+        values = ["NaN", "Infinity", "-Infinity", {"a\ufffd": "b\ufffd"}, "ff"]
+        assert events.fetchall() == [("paid", values)]
+
+
+def test_change_of_a_later_cluster_is_no_repeat_despite_its_lower_position(database_url):
+    example = runpy.run_path(str(EXAMPLE))
+
+    def create_page(data_loss_count, commit_time):
+        position = 2**127 | data_loss_count << 96 | commit_time << 32
+        fields = {"key": b"ada", "sort_key": b"", "kind": "write", "row": {}, "partition": 0}
+        change = SimpleNamespace(**fields, position=position, commit_time_us=commit_time)
+        return SimpleNamespace(lost_count=0, changes=[change])
+
+    with psycopg.connect(database_url, autocommit=True) as database:
+        database.execute(example["SCHEMA"])
+        for page in [create_page(1, 10), create_page(0, 9), create_page(0, 11), create_page(0, 11)]:
+            example["store_page"](database, "postgres", page)
+        times = database.execute("SELECT commit_time_us FROM order_events ORDER BY event_id")
+        assert times.fetchall() == [(10,), (11,)]

@@ -8,6 +8,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import stampede
@@ -91,6 +92,19 @@ def test_expiry_returns_the_stock_the_limit_and_the_coupon(shop, client, table):
     assert not shop.pay_order(table, order_id, "payment")
     assert shop.get_stock(table) == {"east": 2, "north": 8}
     assert try_reserve(shop, table, line, coupon=table)["warehouses"] == {table: "north"}
+
+
+def test_payment_in_flight_fails_once_a_repeat_has_returned_it(shop, client, table):
+    shop.reserve_order(table, table, [Line(table, 1, 30)], WAREHOUSES)
+
+    def execute_after_expiry(payment, **options):
+        client.execute(stampede.Transaction().delete("orders", table, table))
+        assert not shop.pay_order(table, table, "payment")
+        return client.execute(payment, **options)
+
+    delayed_shop = Shop(SimpleNamespace(get=client.get, execute=execute_after_expiry))
+    assert not delayed_shop.pay_order(table, table, "payment")
+    assert client.get("orders", table, table) is None
 
 
 def test_invalid_lines_change_no_stock(shop, table):

@@ -309,6 +309,7 @@ func cancelWrite() {
 	synchronizeWithSuite("cancelled")
 	failure := printOutcome(nil, err)
 	requireValue(client.Execute(ctx, nil, putCart(2)))
+	scanTable()
 	printOutcome(nil, queryError)
 	fmt.Println(failure.TransactionID)
 }

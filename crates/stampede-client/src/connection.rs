@@ -87,7 +87,7 @@ impl Connection {
         target: Option<ServerId>,
         options: &ClientOptions,
     ) -> Result<Self, Error> {
-        Self::connect_as(create_caller(&options.token, target), address, options).await
+        Self::connect_as(create_caller(options, target), address, options).await
     }
 
     /// Like [`Self::connect`], but returns the byte stream of a connection that carries
@@ -96,7 +96,7 @@ impl Connection {
         address: &str,
         options: &ClientOptions,
     ) -> Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>, Error> {
-        let caller = Caller::Multiplexer { token: options.token.clone() };
+        let caller = Caller::Multiplexer { token: options.select_token().to_owned() };
         // The server sends nothing after its reply until a channel is opened.
         Ok(Self::connect_as(caller, address, options).await?.stream.transport)
     }

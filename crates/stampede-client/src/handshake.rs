@@ -15,9 +15,21 @@ use crate::options::ClientOptions;
 /// The largest body of a `HelloReply`. More means that the other side speaks another protocol.
 const MAX_REPLY_BYTES: usize = 16 << 10;
 
+impl ClientOptions {
+    /// Marks the connections of a gateway in a cluster without credentials. It grants no access.
+    #[doc(hidden)]
+    pub const GATEWAY_TOKEN: &str = "stampede-gateway";
+
+    /// Returns the token to send to a server, which is empty without TLS. A server that checks tokens requires TLS.
+    #[doc(hidden)]
+    pub fn select_token(&self) -> &str {
+        if self.tls.is_some() || self.token == Self::GATEWAY_TOKEN { &self.token } else { "" }
+    }
+}
+
 /// Returns how a client introduces itself. It asks the server to be a proxy if `target` is set.
-pub(crate) fn create_caller(token: &str, target: Option<ServerId>) -> Caller {
-    let token = token.to_owned();
+pub(crate) fn create_caller(options: &ClientOptions, target: Option<ServerId>) -> Caller {
+    let token = options.select_token().to_owned();
     match target {
         Some(target) => Caller::ProxyClient { token, target },
         None => Caller::Client { token },

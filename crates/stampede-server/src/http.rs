@@ -20,7 +20,7 @@ use crate::thread::spawn_thread;
 /// A client that disconnects leaves its request running, so requests can outnumber connections.
 const MAX_PENDING_REQUESTS_PER_CONNECTION: usize = 4;
 /// Marks the connections of a gateway in a cluster without credentials. It grants no access.
-pub(crate) const GATEWAY_TOKEN: &str = "stampede-gateway";
+pub(crate) const GATEWAY_TOKEN: &str = ClientOptions::GATEWAY_TOKEN;
 
 /// Returns the options with which a server is a client of the server at `address`.
 pub(crate) fn create_client_options(

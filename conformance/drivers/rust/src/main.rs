@@ -287,7 +287,8 @@ impl Driver {
             _ = synchronize_with_suite("started") => {}
         }
         synchronize_with_suite("cancelled").await;
-        Ok(client.execute(&cart).await.map(drop)?)
+        client.execute(&cart).await?;
+        self.scan_table().await
     }
 
     async fn read_stale_reference(&self) -> Outcome {

@@ -212,7 +212,7 @@ impl Sockets {
         if socket.id == id {
             self.registry.register(&mut tcp, Token(id.to_index()), STREAM_INTEREST)?;
             socket.stream = Some(Stream::new(tcp, self.options.tls.as_ref())?);
-            socket.hello = encode_hello(create_caller(&self.options.token, socket.proxy_target));
+            socket.hello = encode_hello(create_caller(&self.options, socket.proxy_target));
             socket.address = Some(address);
             socket.is_writable = false;
             socket.fallback_addresses = addresses;

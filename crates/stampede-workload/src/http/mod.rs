@@ -132,7 +132,7 @@ impl<W: Workload> HttpSession<W> {
             connection.output,
             "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\n\
              Content-Type: application/json\r\nContent-Length: {}\r\n\r\n",
-            self.options.token,
+            self.options.select_token(),
             body.len()
         )?;
         connection.output.extend_from_slice(body);

@@ -1,7 +1,9 @@
 //! Clients that connect through `stampede proxy`.
 
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::process::Stdio;
 
+use rustix::process::{Pid, Signal, kill_process};
 use stampede_client::{Client, ClientOptions, ErrorCode, PollClient, Row, Transaction};
 use stampede_local::LocalProxy;
 use stampede_protocol::frame::decode;
@@ -53,6 +55,23 @@ async fn every_increment_counts_once_through_kills_of_the_proxy_and_of_servers()
         cluster.restart_and_wait(index).await;
     }
     load.stop_and_audit().await;
+}
+
+#[tokio::test]
+async fn proxy_recreates_its_removed_socket_and_leaves_that_of_a_successor() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("proxy.sock");
+    let mut command = tokio::process::Command::new(EXECUTABLE);
+    command.args(["proxy", "--socket"]).arg(&path).env_remove("STAMPEDE_CA_FILE");
+    let mut proxy = command.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    for _ in 0..2 {
+        wait_until("the proxy listens", async || UnixStream::connect(&path).is_ok()).await;
+        std::fs::remove_file(&path).unwrap();
+    }
+    let _successor = UnixListener::bind(&path).unwrap();
+    kill_process(Pid::from_raw(proxy.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    assert!(proxy.wait().await.unwrap().success());
+    UnixStream::connect(&path).unwrap();
 }
 
 #[tokio::test]

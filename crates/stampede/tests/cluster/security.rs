@@ -1,6 +1,7 @@
 //! TLS, tokens and peer certificates.
 
 mod callbacks;
+mod clear_text;
 mod expiry;
 mod principals;
 mod proxy;

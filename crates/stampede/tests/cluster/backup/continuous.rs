@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use stampede_backup::continuous::format_time;
-use stampede_client::{Client, Transaction};
+use stampede_client::{Client, EncodeValue, Transaction};
 use stampede_protocol::time::CommitTimestamp;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -365,7 +365,7 @@ async fn s3_bucket_has_one_writer_and_keeps_the_retention_period() {
     check_location(backup).await;
 }
 
-async fn update_product(client: &Client, key: &str, field: &str, value: i64) {
+async fn update_product(client: &Client, key: &str, field: &str, value: impl EncodeValue) {
     let mut update = Transaction::new();
     update.update(("products", key)).set(field, value);
     client.execute(&update).await.unwrap();
@@ -378,18 +378,26 @@ async fn guide_undoes_a_bad_update_and_keeps_later_writes() {
     for key in keys {
         update_product(&client, key, "price", 80).await;
     }
+    update_product(&client, "lamp", "price", 25.0).await;
+    update_product(&client, "mug", "price", i64::MAX).await;
+    update_product(&client, "pen", "available", 1).await;
     backup.restart_command(&cluster, &[]).await;
     let before_time = backup.wait_for_base().await;
     for key in keys {
         update_product(&client, key, "price", 1).await;
     }
+    update_product(&client, "lamp", "price", f64::NAN).await;
+    let mut removal = Transaction::new();
+    removal.update(("products", "mug")).remove("price");
+    client.execute(&removal).await.unwrap();
+    update_product(&client, "pen", "price", 1).await;
     let after_time = backup.wait_for_present().await;
     update_product(&client, "boots", "available", 4).await;
     update_product(&client, "hat", "price", 75).await;
 
     let guide = include_str!("../../../../../docs/guides/undoing-a-bad-update.md");
     let blocks = guide.split("```").filter_map(|block| block.strip_prefix("sh\n"));
-    let script = format!("stampede() {{ \"$PROGRAM\" \"$@\"; }}\n{}", String::from_iter(blocks));
+    let script = format!("PATH=$(dirname \"$PROGRAM\"):$PATH\n{}", String::from_iter(blocks));
     let mut shell = Command::new("sh");
     shell.args(["-ec", &script]).current_dir(&backup.directory).envs([
         ("PROGRAM", EXECUTABLE),
@@ -408,6 +416,6 @@ async fn guide_undoes_a_bad_update_and_keeps_later_writes() {
     );
     assert_eq!(
         serde_json::json!(rows),
-        serde_json::json!([{"available": 4, "price": 80}, {"price": 75}, {"price": 80}])
+        serde_json::json!([{"available": 4, "price": 80}, {"price": 75}, {"price": 80}, {"price": 25.0}, {"price": i64::MAX}, {"available": 1}])
     );
 }
