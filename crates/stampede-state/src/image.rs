@@ -20,7 +20,9 @@ use crate::change_buffers::encode_change_group;
 use crate::cursor::StateCursor;
 use crate::import::decode_import;
 use crate::log_record::LogRecord;
-use crate::{AccessRecord, Intent, IntentBody, PartitionState, to_versioned_mutation};
+use crate::{
+    AccessRecord, BindingTable, Decision, Intent, IntentBody, PartitionState, to_versioned_mutation,
+};
 
 /// A chunk ends once it has skipped this many rows, even if it is empty.
 const MAX_SKIPPED_ROW_COUNT: usize = 8 << 10;
@@ -155,7 +157,7 @@ pub fn write_image_changes(index: LogIndex, mut payload: &[u8], output: &mut Vec
 }
 
 /// Returns what a snapshot of `tables` needs of the image `records`: their rows, the parts of intents that
-/// concern them, the timestamps and the clock. A reader of only those tables may receive the result.
+/// concern them, the bare decisions, the timestamps and the clock. A reader of only those tables may receive the result.
 pub fn select_table_records(records: &[u8], tables: &[String]) -> Vec<u8> {
     let is_selected = |group: &[u8]| {
         split_group(group)
@@ -178,7 +180,20 @@ pub fn select_table_records(records: &[u8], tables: &[String]) -> Vec<u8> {
                 }
                 false
             }
-            Some(LogRecord::Commit(_) | LogRecord::Abort(_) | LogRecord::Timestamp(_)) => true,
+            // A server of 0.2.0 may serve the log after this image, and sends each completion.
+            Some(LogRecord::Decision(payload)) => {
+                if let Some(decision) = Decision::decode(payload) {
+                    let part = encode_decision_part(decision);
+                    write_image_changes(record.version, &part, &mut selected);
+                }
+                false
+            }
+            Some(
+                LogRecord::Commit(_)
+                | LogRecord::Abort(_)
+                | LogRecord::Completion(_)
+                | LogRecord::Timestamp(_),
+            ) => true,
             _ => false,
         };
         if is_needed {
@@ -207,5 +222,14 @@ fn encode_intent_part(intent: Intent, is_selected: impl Fn(&[u8]) -> bool) -> Ve
     };
     Intent { body, ..intent }.write(&mut payload);
     LogRecord::Intent(&payload).write(&mut record);
+    record
+}
+
+/// Returns the log record of `decision` without its key and the values of its placeholders.
+fn encode_decision_part(decision: Decision) -> Vec<u8> {
+    let (mut payload, mut record) = (Vec::new(), Vec::new());
+    Decision { report_condition: None, bindings: BindingTable::default(), ..decision }
+        .write(&mut payload);
+    LogRecord::Decision(&payload).write(&mut record);
     record
 }

@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use stampede_protocol::Row;
-use stampede_protocol::id::LogIndex;
+use stampede_protocol::commit::AttemptId;
+use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_state::{
-    AccessKind, AccessRecord, EntryWriter, ImageReader, PartitionState, Term, write_image_changes,
+    AccessKind, AccessRecord, Decision, EntryWriter, ImageReader, LogRecord, PartitionState, Term,
+    select_table_records, write_image_changes,
 };
 use stampede_store::Key;
 
@@ -97,4 +100,26 @@ fn overlapping_passes_each_copy_the_rows_from_before_their_start() {
     }
     finish_image(&state, first_reader, first_records);
     finish_image(&state, second_reader, second_records);
+}
+
+#[test]
+fn image_of_a_table_is_continued_by_a_log_that_completes_its_decisions() {
+    let encode_entry = |index, record: LogRecord| {
+        let (mut payload, mut records) = (Vec::new(), Vec::new());
+        record.write(&mut payload);
+        write_image_changes(index, &payload, &mut records);
+        records
+    };
+    let decision = Decision {
+        attempt: AttemptId { issuer: 1, number: 1 },
+        timestamp: CommitTimestamp(2),
+        intents: [(PartitionId(1), 3)].into_iter().collect(),
+        report_condition: None,
+        bindings: Default::default(),
+    };
+    let (mut payload, mut state) = (Vec::new(), PartitionState::new(0));
+    decision.write(&mut payload);
+    let image = encode_entry(5, LogRecord::Decision(&payload));
+    state.apply_image_records(&select_table_records(&image, &["stock".to_owned()])).unwrap();
+    state.apply_image_records(&encode_entry(6, LogRecord::Completion(1))).unwrap();
 }

@@ -13,6 +13,7 @@ use stampede_protocol::operation::Effect;
 use stampede_protocol::result::{MalformedResults, read_get_result};
 use stampede_protocol::{Operation, Row, RowKey, Transaction, VersionedRow};
 
+use super::probe::Probe;
 use crate::outcome::{Commit, Failure};
 
 /// The number of rows that always fit one response.
@@ -51,6 +52,14 @@ pub(super) fn find_failed_operation<'a>(
     let operation = operations.iterate().nth(error.operation_index? as usize)?;
     let is_about_row = error.code == ErrorCode::ConditionFailed || operation.is_source_of(error);
     (is_about_row && !operation.kind.is_range()).then_some(operation)
+}
+
+/// Like [`find_failed_operation`], with the operation's index.
+pub(super) fn locate_failed_operation<'a>(
+    operations: &'a Transaction,
+    error: &Error,
+) -> Option<(u32, Operation<'a>)> {
+    error.operation_index.zip(find_failed_operation(operations, error))
 }
 
 /// Returns one `get` for each row on which one of the first `count` of `operations` can fail.
@@ -95,6 +104,8 @@ pub(super) struct Diagnosis {
     /// The indexes in `reads` of the running request: all of them, unless that exceeds a limit.
     batch: Range<usize>,
     first_error: Option<Error>,
+    /// Takes the place of `reads` if the principal may not read them.
+    probe: Option<Probe>,
 }
 
 impl Diagnosis {
@@ -102,11 +113,20 @@ impl Diagnosis {
     pub fn new(operations: &Transaction, failure: Failure) -> Self {
         let mut reads = create_earlier_reads(operations, &failure.error);
         append_failure_reads(&mut reads, operations, &failure.error);
-        Self { failure, batch: 0..reads.get_operation_count(), reads, first_error: None }
+        Self {
+            failure,
+            batch: 0..reads.get_operation_count(),
+            reads,
+            first_error: None,
+            probe: None,
+        }
     }
 
     /// Returns the transaction to run next.
     pub fn create_transaction(&self) -> Transaction {
+        if let Some(probe) = &self.probe {
+            return probe.transaction.clone();
+        }
         let mut transaction = Transaction::new();
         let reads = self.reads.iterate().take(self.batch.end).skip(self.batch.start);
         reads.for_each(|read| transaction.push(&read));
@@ -119,6 +139,16 @@ impl Diagnosis {
         operations: &Transaction,
         result: Result<Commit, Failure>,
     ) -> Option<DiagnosisResult> {
+        if let Some(probe) = &self.probe {
+            let has_rows = |error: &Error| {
+                find_failed_operation(operations, error)
+                    .is_none_or(|operation| !operation.lacks_returned_rows(error))
+            };
+            return Some(match probe.find_error(result) {
+                Ok(error) => self.create_result(error.filter(has_rows)),
+                Err(error) => DiagnosisResult::ReadFailed(self.create_failure(error)),
+            });
+        }
         let reads = self.create_transaction();
         let result = result.and_then(|rows| {
             Ok(find_first_error(operations, &reads, &rows.results, MAX_EXAMINED_BYTES)?)
@@ -144,21 +174,32 @@ impl Diagnosis {
             {
                 self.batch = 0..SAFE_BATCH_SIZE;
             }
+            Err(failure)
+                if failure.error.code == ErrorCode::PermissionDenied
+                    && let Some(failed) =
+                        locate_failed_operation(operations, &self.failure.error) =>
+            {
+                self.probe = Some(Probe::new(Transaction::new(), operations, failed));
+                return None;
+            }
             Err(failure) => {
                 return Some(DiagnosisResult::ReadFailed(self.create_failure(failure.error)));
             }
         }
-        (self.batch.start >= self.reads.get_operation_count()).then(|| {
-            match self.first_error.take() {
-                Some(error) => DiagnosisResult::OperationFailed(self.create_failure(error)),
-                None => {
-                    let message = "a condition was false, and its row has changed since";
-                    DiagnosisResult::Outdated(
-                        self.create_failure(Error::new(ErrorCode::Conflict, message)),
-                    )
-                }
+        (self.batch.start >= self.reads.get_operation_count())
+            .then(|| self.create_result(self.first_error.clone()))
+    }
+
+    fn create_result(&self, first_error: Option<Error>) -> DiagnosisResult {
+        match first_error {
+            Some(error) => DiagnosisResult::OperationFailed(self.create_failure(error)),
+            None => {
+                let message = "a condition was false, and its row has changed since";
+                DiagnosisResult::Outdated(
+                    self.create_failure(Error::new(ErrorCode::Conflict, message)),
+                )
             }
-        })
+        }
     }
 
     fn create_failure(&self, error: Error) -> Failure {
@@ -173,10 +214,7 @@ pub(super) fn append_failure_reads(
     operations: &Transaction,
     error: &Error,
 ) {
-    let Some((failed, index)) = find_failed_operation(operations, error).zip(error.operation_index)
-    else {
-        return;
-    };
+    let Some((index, failed)) = locate_failed_operation(operations, error) else { return };
     let mut sort_keys = BTreeSet::from_iter(failed.iterate_sort_keys());
     let choices = (operations.iterate().take(index as usize))
         .filter(|operation| operation.is_first_of() && operation.group == failed.group);
@@ -188,7 +226,7 @@ pub(super) fn append_failure_reads(
     append_gets_of(reads, &failed, sort_keys.into_iter());
 }
 
-fn append_gets_of<'a>(
+pub(super) fn append_gets_of<'a>(
     reads: &mut Transaction,
     operation: &Operation,
     sort_keys: impl Iterator<Item = &'a [u8]>,

@@ -8,14 +8,16 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_EXAMINED_BYTES;
 use stampede_protocol::operation::validate_operations;
+use stampede_protocol::result::read_get_result;
 use stampede_protocol::{Consistency, Operation, OperationKind, OperationResult, Transaction};
 
 use super::abandoned_reads::ReadHandle;
 use super::diagnosis::{
     Diagnosis, DiagnosisResult, append_failure_reads, create_earlier_reads, create_fallible_reads,
-    find_failed_operation, find_first_error,
+    find_failed_operation, find_first_error, locate_failed_operation,
 };
 use super::idempotency::{KeyClaim, Settlement, Verdict, create_function_failure};
+use super::probe::{Probe, append_returned_row_reads};
 use super::requests::Session;
 use super::reserved_reads::{ReadHistory, select_reserved_reads};
 use super::validate_user_operations;
@@ -143,6 +145,13 @@ enum Phase {
     Reading {
         reads: Transaction,
         missing: Transaction,
+        /// The error of a buffered write, if `missing` is to show whether an earlier one fails.
+        write_error: Option<Error>,
+    },
+    /// Takes the place of that fetch if the principal may not read its rows.
+    Probing {
+        probe: Probe,
+        write_error: Error,
     },
     /// Fetches the `reads` of the last attempt at one instant, because it may not reserve them.
     Prefetching {
@@ -152,7 +161,7 @@ enum Phase {
     Testing {
         reads: Transaction,
     },
-    /// The first `check_count` operations validate the reads.
+    /// The first `check_count` operations validate the reads, or are the `returned_row_reads`.
     Committing {
         check_count: u32,
     },
@@ -209,6 +218,8 @@ pub(super) struct InteractiveState {
     /// The failure of a buffered write that a read has reported. An abort records it under the key.
     write_failure: Option<Failure>,
     failure_proof: FailureProof,
+    /// The `get`s with which an ordered commit makes the server return the rows of the write that failed last.
+    returned_row_reads: Transaction,
     keeps_key_open: bool,
     phase: Phase,
     read_handle: ReadHandle,
@@ -250,13 +261,49 @@ impl InteractiveState {
             self.workspace.find_earlier_error(&error, &mut missing).unwrap_or(error)
         });
         if missing.get_operation_count() > 0 {
-            self.phase = Phase::Reading { reads: reads.clone(), missing: missing.clone() };
+            let (reads, write_error) = (reads.clone(), results.err());
+            self.phase = Phase::Reading { reads, missing: missing.clone(), write_error };
             return Step::Fetch(missing);
         }
-        Step::Emit(InteractiveEvent::Read(match results {
-            Ok(results) => Ok(results.into_iter().flatten().collect()),
-            Err(error) => Err(self.write_failure.insert(self.create_failure(error)).clone()),
-        }))
+        match results {
+            Ok(results) => {
+                Step::Emit(InteractiveEvent::Read(Ok(results.into_iter().flatten().collect())))
+            }
+            Err(error) => self.report_write_error(error),
+        }
+    }
+
+    fn report_write_error(&mut self, error: Error) -> Step {
+        let failure = self.write_failure.insert(self.create_failure(error)).clone();
+        Step::Emit(InteractiveEvent::Read(Err(failure)))
+    }
+
+    fn start_probe(&mut self, write_error: Error) -> Step {
+        let writes = self.workspace.get_writes();
+        let Some(failed) = locate_failed_operation(writes, &write_error) else {
+            return self.report_write_error(write_error);
+        };
+        let probe = Probe::new(self.workspace.create_validation(), writes, failed);
+        let transaction = probe.transaction.clone();
+        self.phase = Phase::Probing { probe, write_error };
+        self.start_validation(transaction)
+    }
+
+    fn handle_probe(&mut self, result: Result<Option<Error>, Error>, write_error: Error) -> Step {
+        match result {
+            // The probe has validated the reads, and has released their reservation.
+            Ok(Some(error)) => {
+                self.workspace.remove_unused_reads();
+                (self.fetch_count, self.has_unconfirmed_reads) = (1, false);
+                self.report_write_error(error)
+            }
+            // A read is out of date, so the attempt will be repeated.
+            Ok(None) => {
+                self.has_unconfirmed_reads = true;
+                self.report_write_error(write_error)
+            }
+            Err(error) => self.report_fetch_error(error),
+        }
     }
 
     pub fn start_commit(&mut self) -> Step {
@@ -284,6 +331,7 @@ impl InteractiveState {
 
     fn send_commit(&mut self) -> Step {
         let mut transaction = self.workspace.create_validation();
+        transaction.append(&self.returned_row_reads);
         let check_count = transaction.get_operation_count() as u32;
         transaction.append_renumbered(self.workspace.get_writes());
         if self.failure_proof == FailureProof::OrderedCommit {
@@ -324,8 +372,16 @@ impl InteractiveState {
     /// Takes the result of the transaction of the previous step.
     pub fn handle_result(&mut self, result: Result<Commit, Failure>) -> Step {
         match (std::mem::take(&mut self.phase), result) {
-            (Phase::Reading { reads, missing }, result) => {
+            (Phase::Reading { write_error: Some(write_error), .. }, Err(failure))
+                if failure.error.code == ErrorCode::PermissionDenied =>
+            {
+                self.start_probe(write_error)
+            }
+            (Phase::Reading { reads, missing, .. }, result) => {
                 self.handle_fetch(&reads, &missing, result)
+            }
+            (Phase::Probing { probe, write_error }, result) => {
+                self.handle_probe(probe.find_error(result), write_error)
             }
             (Phase::Prefetching { reads }, result) => {
                 result.into_iter().for_each(|rows| self.handle_reservation(&reads, &rows.results));
@@ -403,8 +459,15 @@ impl InteractiveState {
                 Step::Reserve(failure.error.operation_index)
             }
             (_, Err(failure)) => self.finish_with_failure(failure, None),
-            (Phase::Committing { .. } | Phase::Idle, Ok(commit)) => self.finish(Ok(commit)),
+            (Phase::Committing { .. } | Phase::Idle, Ok(commit)) => self.finish_commit(commit),
         }
+    }
+
+    fn finish_commit(&mut self, mut commit: Commit) -> Step {
+        let mut results = &commit.results[..];
+        self.returned_row_reads.iterate().for_each(|_| _ = read_get_result(&mut results));
+        commit.results.drain(..commit.results.len() - results.len());
+        self.finish(Ok(commit))
     }
 
     fn handle_fetch(
@@ -420,14 +483,16 @@ impl InteractiveState {
                 self.fetch_count += 1;
                 self.resolve_reads(reads)
             }
-            Err(failure) => {
-                let failure = self.create_failure(failure.error);
-                if failure.is_retryable() {
-                    self.fetch_failure = Some(failure.clone());
-                }
-                Step::Emit(InteractiveEvent::Read(Err(failure)))
-            }
+            Err(failure) => self.report_fetch_error(failure.error),
         }
+    }
+
+    fn report_fetch_error(&mut self, error: Error) -> Step {
+        let failure = self.create_failure(error);
+        if failure.is_retryable() {
+            self.fetch_failure = Some(failure.clone());
+        }
+        Step::Emit(InteractiveEvent::Read(Err(failure)))
     }
 
     fn handle_commit_failure(&mut self, mut failure: Failure, check_count: u32) -> Step {
@@ -450,7 +515,13 @@ impl InteractiveState {
             if !write.lacks_returned_rows(error) {
                 return self.finish_with_failure(failure, None);
             }
-            return self.confirm_failure(failure, &Transaction::new());
+            let mut reads = Transaction::new();
+            append_returned_row_reads(&mut reads, &write);
+            if reads.as_bytes() == self.returned_row_reads.as_bytes() {
+                return self.confirm_failure(failure, &Transaction::new());
+            }
+            self.returned_row_reads = reads;
+            return self.send_commit();
         }
         let earlier_reads = create_earlier_reads(writes, error);
         self.confirm_failure(failure, &earlier_reads)

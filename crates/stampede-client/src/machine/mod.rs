@@ -25,6 +25,7 @@ mod known_cluster;
 mod links;
 mod one_shot;
 mod pacer;
+mod probe;
 mod request_window;
 mod requests;
 mod reservation;

@@ -140,6 +140,11 @@ impl Workspace {
             .filter_map(|(bytes, read)| Some((Operation::read(&mut &bytes[..])?, &read.result)))
     }
 
+    /// Forgets the reads that the attempt does not depend on.
+    pub fn remove_unused_reads(&mut self) {
+        self.reads.retain(|_, read| read.is_used);
+    }
+
     /// Returns whether reads that validate have also been valid at every earlier instant. A version
     /// never returns, but an absent row or a range can change and change back.
     pub fn has_only_versioned_reads(&self) -> bool {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use stampede_client::{Commit, ErrorCode, Failure, TransactionOptions};
+use stampede_protocol::principal::{Action, Principal, PrincipalDefinition};
 use stampede_protocol::{Comparison, Row, Scan, ScanPage, Transaction};
 use stampede_sim::{Options, Simulation};
 
@@ -136,4 +137,97 @@ fn ordered_failure_waits_for_an_earlier_check_of_a_range() {
     // After this failure, the home tests its own conditions before it prepares a participant.
     simulation.execute(0, &sold_out).unwrap_err();
     assert_eq!(simulation.execute(0, &transaction).unwrap_err().error.operation_index, Some(0));
+}
+
+/// Returns a shop whose client 1 may insert orders but not read them, and a sale of two stock rows.
+fn create_storefront() -> (Simulation, Transaction) {
+    let mut simulation = create_shop();
+    let tables = [
+        ("stock".into(), vec![Action::Read, Action::Add(None)]),
+        ("orders".into(), vec![Action::Insert]),
+    ];
+    let definition =
+        PrincipalDefinition { name: "shop".into(), tables: tables.into(), ..Default::default() };
+    simulation.set_client_principal(1, Principal::intern_definition(definition).unwrap());
+    let mut sale = Transaction::new();
+    sale.update(("stock", "boots", "east")).add("views", 1);
+    // The most frequent row is the home, so the others have intents.
+    for partition in simulation.list_partitions() {
+        sale.update(("stock", &simulation.find_key(partition))).add("views", 1);
+    }
+    sale.update(("stock", "lamp")).add("views", 1);
+    simulation.execute(0, &sale).unwrap();
+    (simulation, sale)
+}
+
+/// Returns a checkout for which `east` is sold out, and whose order exists if `is_duplicate`.
+fn create_checkout(simulation: &mut Simulation, is_duplicate: bool) -> Transaction {
+    let (mut checkout, shopper) = (Transaction::new(), is_duplicate.to_string());
+    checkout.insert(("orders", &shopper), &Row::new()).set_label("duplicate");
+    if is_duplicate {
+        simulation.execute(0, &checkout).unwrap();
+    }
+    let mut update = checkout.update(("stock", "boots", "east"));
+    update.add("available", -1).if_field("available", Comparison::Gte, 1);
+    update.return_on_failure().set_label("sold_out");
+    checkout
+}
+
+/// Keeps additions pending on the rows of `sale` for 2 ms.
+fn start_sales(simulation: &mut Simulation, sale: &Transaction) {
+    for _ in 0..20 {
+        simulation.start_transaction(0, sale);
+        simulation.run_for(Duration::from_micros(100));
+    }
+}
+
+#[track_caller]
+fn assert_sold_out(failure: &Failure) {
+    assert_eq!(failure.label.as_deref(), Some("sold_out"), "{failure:?}");
+    assert!(failure.error.rows.is_some(), "{failure:?}");
+}
+
+#[test]
+fn storefront_that_cannot_read_orders_gets_the_row_of_a_busy_sold_out_item() {
+    let (mut simulation, sale) = create_storefront();
+    let checkout = create_checkout(&mut simulation, false);
+    for _ in 0..10 {
+        start_sales(&mut simulation, &sale);
+        let ticket = simulation.start_transaction(1, &checkout);
+        start_sales(&mut simulation, &sale);
+        assert_sold_out(&simulation.wait_for_transaction(ticket).unwrap_err());
+    }
+    assert!(simulation.read_row(("orders", "false")).is_none());
+}
+
+#[test]
+fn storefront_that_cannot_read_orders_reports_a_busy_sold_out_item_within_three_attempts() {
+    let (mut simulation, sale) = create_storefront();
+    let (checkout, mut reads) = (create_checkout(&mut simulation, false), Transaction::new());
+    reads.get(("stock", "lamp"));
+    for _ in 0..10 {
+        let compute = |simulation: &mut Simulation| start_sales(simulation, &sale);
+        let failure = run_function(&mut simulation, &reads, &checkout, compute).unwrap_err();
+        assert_sold_out(&failure);
+        assert!(failure.attempt_count <= 3, "{failure:?}");
+    }
+}
+
+#[test]
+fn read_after_a_failing_write_names_the_first_failure_without_reading_orders() {
+    for (is_duplicate, expected_label) in [(false, "sold_out"), (true, "duplicate")] {
+        let (mut simulation, _) = create_storefront();
+        let mut transaction = InteractiveTransaction::new(TransactionOptions::default());
+        transaction.write(&create_checkout(&mut simulation, is_duplicate)).unwrap();
+        let mut reads = Transaction::new();
+        reads.get(("stock", "boots", "east"));
+        let ticket =
+            simulation.start_request(1, |machine, token| machine.read(transaction, &reads, token));
+        let Reply::Interactive(_, InteractiveEvent::Read(Err(failure))) =
+            simulation.wait_for_reply(ticket)
+        else {
+            panic!("the read has not failed")
+        };
+        assert_eq!(failure.label.as_deref(), Some(expected_label), "{failure:?}");
+    }
 }

@@ -1,0 +1,60 @@
+//! Has the servers find the first failing operation, where the client may not read the rows to find it itself.
+
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::{Operation, RowKey, Transaction};
+
+use super::diagnosis::append_gets_of;
+use crate::outcome::{Commit, Failure};
+
+/// A transaction that runs some operations in order (R44), and then fails, so that it never commits.
+#[derive(Debug)]
+pub(super) struct Probe {
+    pub transaction: Transaction,
+    /// The number of operations that precede the tested ones.
+    prefix_count: u32,
+    tested_count: u32,
+}
+
+impl Probe {
+    /// Tests `checks`, and then `operations` up to `failed`, which has `index` and whose table is readable.
+    pub fn new(
+        checks: Transaction,
+        operations: &Transaction,
+        (index, failed): (u32, Operation),
+    ) -> Self {
+        let (mut transaction, mut tested) = (checks, Transaction::new());
+        append_returned_row_reads(&mut transaction, &failed);
+        let prefix_count = transaction.get_operation_count();
+        operations.iterate().take(index as usize + 1).for_each(|operation| tested.push(&operation));
+        transaction.append_renumbered(&tested);
+        let table = &String::from_utf8_lossy(failed.table);
+        let row = RowKey { table, key: failed.key, sort_key: failed.sort_key };
+        transaction.check(row).if_exists(true).if_exists(false);
+        transaction.order_failures(prefix_count);
+        Self { transaction, prefix_count: prefix_count as u32, tested_count: index + 1 }
+    }
+
+    /// Returns the error of the first tested operation that fails while the checks hold, if one does.
+    pub fn find_error(&self, result: Result<Commit, Failure>) -> Result<Option<Error>, Error> {
+        let Err(Failure { error, .. }) = result else { return Ok(None) };
+        match error.operation_index {
+            Some(index) => {
+                let index = index.checked_sub(self.prefix_count);
+                let index =
+                    index.filter(|&index| index < self.tested_count && !error.code.is_retryable());
+                Ok(index.map(|index| error.with_operation_index(index)))
+            }
+            None if error.code == ErrorCode::OutcomeUnknown => {
+                Err(Error { code: ErrorCode::Timeout, ..error })
+            }
+            None => Err(error),
+        }
+    }
+}
+
+/// Appends a `get` of each row that the failure of `operation` returns. A transaction that starts with those
+/// waits for their pending additions, so the server can put the rows in the error.
+pub(super) fn append_returned_row_reads(reads: &mut Transaction, operation: &Operation) {
+    let sort_keys = operation.iterate_sort_keys().filter(|_| operation.returns_on_failure());
+    append_gets_of(reads, operation, sort_keys);
+}
