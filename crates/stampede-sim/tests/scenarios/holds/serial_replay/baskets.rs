@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use stampede_protocol::operation::OperationBuilder;
-use stampede_protocol::{Comparison, Row, Scan, Transaction};
+use stampede_protocol::{Comparison, Placeholder, Row, Scan, Transaction};
 use stampede_sim::Simulation;
 
 pub const STOCK_TABLE: &str = "stock";
@@ -52,7 +52,7 @@ impl BasketGenerator {
 
     pub fn draw_basket(&mut self) -> Transaction {
         let mut transaction = self.draw_order();
-        let Self { rng, keys, .. } = self;
+        let Self { rng, keys, order_count, .. } = self;
         let has_labels = rng.random_ratio(1, 3);
         let mut item = &keys[rng.random_range(0..ITEM_COUNT)];
         for _ in 0..rng.random_range(1..=3) {
@@ -74,6 +74,14 @@ impl BasketGenerator {
                     let mut sale = transaction.update_first_of(STOCK_TABLE, item, WAREHOUSES);
                     sale.add("available", -quantity).add("revenue", PRICE);
                     add_condition(&mut sale, quantity, has_labels, rng);
+                    // An intent with a hold logs its operations, whatever the length of its rows.
+                    if rng.random_ratio(1, 3) {
+                        let choice =
+                            Placeholder::Chosen(transaction.get_operation_count() as u32 - 1);
+                        let hold = Row::new().with("warehouse", choice);
+                        let sort_key = order_count.to_string();
+                        transaction.put(("holds", item, &sort_key), &hold).set_ttl_ms(3_600_000);
+                    }
                     if rng.random() {
                         add_condition(&mut transaction.check(key), 1, has_labels, rng);
                     }
@@ -110,9 +118,9 @@ fn add_condition<const IS_UPDATE: bool>(
     operation.if_field("available", Comparison::Gte, min_available);
     if has_label {
         operation.set_label("sold_out");
-        if rng.random() {
-            operation.return_on_failure();
-        }
+    }
+    if rng.random_ratio(1, 3) {
+        operation.return_on_failure();
     }
 }
 

@@ -28,6 +28,10 @@ pub fn settle_excerpt(
                 state.apply_image_records(records).unwrap()
             }
             CaptureEvent::Log(id, records) if *id == partition => log.extend(records),
+            // A later image may be above `cut`.
+            CaptureEvent::Cut(last) if (last.min_timestamp..=last.timestamp).contains(&cut) => {
+                break;
+            }
             _ => {}
         }
     }
