@@ -450,7 +450,7 @@ fn is_valid_log_record(record: LogRecord) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use stampede_protocol::limits::MAX_TTL_MS;
+    use stampede_protocol::limits::{MAX_ROW_BYTES, MAX_TTL_MS};
     use stampede_protocol::{Comparison, Row, Transaction};
 
     use super::*;
@@ -464,6 +464,13 @@ mod tests {
         let mutation = Mutation { space, group, sort_key: &[], value: Some(&value) };
         let mut snapshot = Snapshot::new(PartitionId(0), 2, 0);
         snapshot.apply_record(VersionedMutation { version: 1, mutation }).map(|()| snapshot)
+    }
+
+    #[test]
+    fn stored_row_above_the_limit_is_kept() {
+        let row = Row::new().with("note", &*"x".repeat(MAX_ROW_BYTES));
+        let snapshot = load_row(StoredRow { row: row.to_ref().as_bytes(), ..Default::default() });
+        assert_eq!(snapshot.unwrap().get_row_count(), 1);
     }
 
     #[test]

@@ -417,10 +417,10 @@ fn validate_range(operation: &Operation, min_scan_limit: u32) -> Result<(), Erro
     Ok(())
 }
 
-/// Checks that `row` is a canonical encoding of a row within the limits.
+/// Checks that the stored `row` is a canonical encoding of a row. It may exceed [`MAX_ROW_BYTES`], because
+/// release 0.2.0 could commit such rows.
 #[inline]
 pub fn validate_row(row: &[u8]) -> Result<(), Error> {
-    check_length("row", row.len(), MAX_ROW_BYTES)?;
     validate_fields::<false>(row, None, 0)
 }
 
