@@ -5,13 +5,12 @@ use std::borrow::Cow;
 use smallvec::SmallVec;
 use stampede_protocol::admin::status::RowName;
 use stampede_protocol::encoding::{ShortBuffer, is_same_name, replace_varint};
-use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::limits::MAX_ROW_BYTES;
 use stampede_protocol::operation::{Change, DefaultedComparison, split_group};
-use stampede_protocol::placeholder::find_placeholder;
 use stampede_protocol::transaction::StoredRow;
-use stampede_protocol::{Condition, Operation, RowRef, ValueRef, VersionedRow, quote_bytes};
+use stampede_protocol::{Condition, Operation, RowRef, ValueRef, VersionedRow};
 use stampede_state::{AccessKind, AccessRecord, Term};
 use stampede_store::{GroupHash, Key, Store};
 
@@ -237,12 +236,14 @@ impl<'a> Access<'a> {
                     }
                     // No pending addition can change a field that is not an integer.
                     Some(value) => {
-                        check_bound(field, value)?;
+                        operation.check_bound(field, value)?;
                         comparison.evaluate(value, operand)
                     }
                     None => false,
                 },
-                Condition::FieldOrDefault(encoded) => self.evaluate_with_default(encoded, row)?,
+                Condition::FieldOrDefault(encoded) => {
+                    self.evaluate_with_default(operation, encoded, row)?
+                }
                 Condition::Exists(_) => condition.evaluate(current),
                 Condition::Version(_) => {
                     self.mode = self.mode.merge_with(Mode::Read);
@@ -261,6 +262,7 @@ impl<'a> Access<'a> {
     #[inline(never)]
     fn evaluate_with_default(
         &mut self,
+        operation: &Operation,
         encoded: DefaultedComparison<'a>,
         row: RowRef,
     ) -> Result<bool, Error> {
@@ -273,7 +275,7 @@ impl<'a> Access<'a> {
         {
             return Ok(claim.evaluate_comparison(condition.comparison, condition.operand));
         }
-        value.map_or(Ok(()), |value| check_bound(condition.field, value))?;
+        value.map_or(Ok(()), |value| operation.check_bound(condition.field, value))?;
         Ok(condition.evaluate(value))
     }
 
@@ -398,17 +400,6 @@ impl<'a> Access<'a> {
             _ => write(AccessKind::Read, key, &[]),
         }
     }
-}
-
-/// Refuses a condition on `field` if its `value` is known only at the commit.
-#[inline(never)]
-fn check_bound(field: &[u8], value: ValueRef) -> Result<(), Error> {
-    let Some(placeholder) = find_placeholder(value) else { return Ok(()) };
-    let message = format!(
-        "a condition cannot test field {}, in which an earlier operation has written {placeholder}",
-        quote_bytes(field)
-    );
-    Err(Error::new(ErrorCode::InvalidRequest, message))
 }
 
 /// Returns whether the update `operation` only adds, and to a field that `row` lacks.

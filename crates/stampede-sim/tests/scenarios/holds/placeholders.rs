@@ -102,6 +102,17 @@ fn deletions_of_other_rows_do_not_hide_a_row_that_binding_would_make_too_large()
 }
 
 #[test]
+fn error_of_a_condition_on_a_placeholder_has_its_label() {
+    let Shop { mut simulation, item, .. } = Shop::new([0, 0]);
+    let (key, mut transaction) = (("rows", &item), Transaction::new());
+    transaction.put(key, &Row::new().with("time", Placeholder::CommitTime));
+    transaction.check(key).if_field("time", Comparison::Ne, 0).set_label("undated");
+    let failure = simulation.execute(0, &transaction).unwrap_err();
+    assert_eq!(failure.error.code, ErrorCode::InvalidRequest);
+    assert_eq!(failure.label.as_deref(), Some("undated"));
+}
+
+#[test]
 fn write_that_could_not_be_bound_is_refused_before_it_is_logged() {
     let Shop { mut simulation, item, .. } = Shop::new([0, 0]);
     let (key, dated_row) = (("rows", &item), Row::new().with("time", Placeholder::CommitTime));
