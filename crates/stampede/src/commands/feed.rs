@@ -3,17 +3,22 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::{ioctl_fionread, retry_on_intr};
 use stampede_client::{FeedDefinition, FeedStatus, Segment};
 use stampede_json::JsonChange;
 
 use crate::cluster_arguments::ClusterArguments;
 use crate::output::{print_json, print_line};
+
+/// How often `feed read` tests whether a pipe is empty, for which there is no event.
+const PIPE_POLL_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
 /// The subcommands of `feed`.
 #[derive(Subcommand)]
@@ -31,7 +36,7 @@ pub enum Action {
         #[command(flatten)]
         cluster: ClusterArguments,
     },
-    /// Prints the changes as JSON Lines, and acknowledges them once they are written.
+    /// Prints the changes as JSON Lines, and acknowledges them once they are in the file, or read from the pipe.
     Read(ReadArguments),
     /// Makes a feed readable again after a restore or a lossy recovery.
     ///
@@ -123,7 +128,7 @@ async fn read_feed(arguments: ReadArguments) -> anyhow::Result<()> {
     let segment = arguments.segment.build_segment()?;
     let mut consumer = arguments.cluster.connect().await?.open_feed(&arguments.name, segment);
     let mut output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
-    let (is_file, mut own_length) = (output.metadata()?.is_file(), 0);
+    let (file_type, mut own_length) = (output.metadata()?.file_type(), 0);
     loop {
         let page = consumer.read_page().await?;
         ensure!(
@@ -150,13 +155,32 @@ async fn read_feed(arguments: ReadArguments) -> anyhow::Result<()> {
             lines.push(b'\n');
         }
         // The next read acknowledges the lines.
-        (if is_file {
+        (if file_type.is_file() {
             append_lines(&mut output, &lines, &mut own_length)
+        } else if file_type.is_fifo() {
+            pipe_lines(&mut output, &lines)
         } else {
             output.write_all(&lines)
         })
         .context("cannot write to standard output")?;
     }
+}
+
+/// Writes `lines` to the pipe that is standard output, and waits until its reader has taken them.
+fn pipe_lines(output: &mut File, lines: &[u8]) -> io::Result<()> {
+    output.write_all(lines)?;
+    let mut is_closed = false;
+    while !lines.is_empty() && ioctl_fionread(&*output)? > 0 {
+        if is_closed {
+            return Err(io::Error::other(
+                "its reader has left changes unread, which stay in the feed",
+            ));
+        }
+        // Without requested events, only the loss of the last reader ends the wait early.
+        let descriptors = &mut [PollFd::new(&*output, PollFlags::empty())];
+        is_closed = retry_on_intr(|| poll(descriptors, Some(&PIPE_POLL_INTERVAL)))? > 0;
+    }
+    Ok(())
 }
 
 /// Writes and syncs `lines` to the regular file that is standard output. It first ends a line that a

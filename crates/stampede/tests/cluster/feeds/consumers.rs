@@ -1,6 +1,7 @@
 //! Consumers with outdated cursors, large changes, damaged output files and unavailable partitions.
 
 use std::fs::File;
+use std::process::Stdio;
 
 use serde_json::Value;
 use stampede_client::{Client, ErrorCode, Row, Segment, TableQuery, Target, Transaction};
@@ -8,6 +9,7 @@ use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use stampede_protocol::transaction::TransactionRequest;
+use tokio::io::AsyncReadExt;
 use tokio::process::Command;
 
 use super::{define_feed, drain_feed};
@@ -57,6 +59,22 @@ async fn change_gets_its_own_line_after_an_incomplete_one() {
     let text = std::fs::read_to_string(&path).unwrap();
     let keys = text.lines().skip(1).map(|line| line.parse::<Value>().unwrap()["key"].clone());
     assert_eq!(Vec::from_iter(keys), ["first", "second"], "{text}");
+}
+
+#[tokio::test]
+async fn changes_that_stay_in_a_closed_pipe_are_not_acknowledged() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    client.create_feed(define_feed("counts", "counters", 1 << 20)).await.unwrap();
+    client.execute(&create_increment("key")).await.unwrap();
+    let mut reader = Command::new(env!("CARGO_BIN_EXE_stampede"))
+        .args(["feed", "read", "counts", "--cluster", &cluster.get_addresses()[0]])
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    reader.stdout.take().unwrap().read_u8().await.unwrap();
+    assert!(!reader.wait().await.unwrap().success());
+    assert_eq!(drain_feed(&client, "counts", Segment::ALL).await.len(), 1);
 }
 
 #[tokio::test]
