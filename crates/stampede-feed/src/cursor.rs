@@ -35,6 +35,12 @@ const EXCESS_LOG_INTERVAL: Duration = Duration::from_secs(2);
 /// How often a partition with an excess checks whether its server is at the memory or disk limit.
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Returns what a receipt adds to the number of lost changes, to name the log of `recovery_index` (R68). The
+/// indexes of two restores can differ by less than that number, so Fibonacci hashing spreads them.
+pub(super) fn compute_receipt_offset(recovery_index: LogIndex) -> u64 {
+    recovery_index.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
 /// One of the feeds that have had the same name. Its encoding is part of the disk format.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Incarnation {
@@ -206,8 +212,9 @@ impl FeedCursor {
         end: ChangePosition,
         recovery_index: LogIndex,
     ) {
-        let lost_count = (receipt.total_lost_count.checked_sub(recovery_index))
-            .filter(|&count| count <= self.lost_count);
+        let lost_count =
+            receipt.total_lost_count.wrapping_sub(compute_receipt_offset(recovery_index));
+        let lost_count = (lost_count <= self.lost_count).then_some(lost_count);
         if (self.acknowledged_position..=end).contains(&receipt.position)
             && (lost_count.is_some() || self.has_change(state, queue_ends, receipt.position))
         {
@@ -357,5 +364,27 @@ impl FeedCursor {
     ) -> impl Iterator<Item = impl Iterator<Item = QueueRecord<'a>> + use<'a>> + use<'a> {
         (self.points.clone().into_iter().zip(queue_ends))
             .map(|(point, &end)| QueueRecord::iterate_between(state, point, end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receipt_of_a_close_recovery_index_is_foreign_although_many_changes_were_lost() {
+        const RECOVERY_INDEX: LogIndex = 1 << 50;
+        const LOST_COUNT: u64 = 1 << 30;
+        let position = ChangePosition::from_number(1);
+        for distance in -1000..=1000 {
+            let definition =
+                FeedDefinition { name: "feed".into(), tables: Vec::new(), max_bytes: 0 };
+            let mut cursor = FeedCursor::new(definition, SmallVec::new(), Incarnation::default());
+            cursor.lost_count = LOST_COUNT;
+            let offset = compute_receipt_offset(RECOVERY_INDEX.wrapping_add_signed(250 * distance));
+            let receipt = Receipt { position, total_lost_count: offset.wrapping_add(LOST_COUNT) };
+            cursor.apply_receipt(&PartitionState::new(0), &[], receipt, position, RECOVERY_INDEX);
+            assert_eq!(cursor.acknowledged_position == position, distance == 0);
+        }
     }
 }

@@ -21,6 +21,8 @@ use crate::small_queue::SmallQueue;
 
 /// What indexing or undoing one change adds to the work of a turn.
 pub(super) const WORK_BYTES_PER_CHANGE: usize = 128;
+/// The additions that one request undoes. It exceeds the changes of a short backlog.
+const MAX_UNDONE_COUNT: usize = 64 << 10;
 
 /// Where a [`StoredChange`] is.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +55,16 @@ fn find_rank<T>(changes: &[(ChangePosition, T)], position: ChangePosition) -> us
     }
 }
 
+/// The sum of the additions to each field.
+type Deltas = SmallVec<[(SmallVec<[u8; 16]>, i64); 2]>;
+
+/// The additions to one row above `start`, and up to `end`.
+struct PartialSum {
+    start: ChangePosition,
+    end: ChangePosition,
+    deltas: Deltas,
+}
+
 /// The indexed changes of one row. The two orders differ only within runs of additions.
 struct RowChanges {
     table_index: usize,
@@ -64,6 +76,8 @@ struct RowChanges {
     applied: SmallQueue<Location>,
     /// The row after the change at this position. No removed change has a higher one.
     cached_row: Option<(ChangePosition, Vec<u8>)>,
+    /// How far [`Self::undo_additions`] got, if it is unfinished.
+    partial_sum: Option<Box<PartialSum>>,
 }
 
 impl RowChanges {
@@ -72,34 +86,53 @@ impl RowChanges {
         Key { group, sort_key }
     }
 
-    /// Writes the row after the change `rank` to `row`, by undoing the additions that follow it. Returns
-    /// their number.
-    fn undo_additions(&self, state: &PartitionState, rank: usize, row: &mut Vec<u8>) -> usize {
-        let mut deltas = SmallVec::<[(SmallVec<[u8; 16]>, i64); 2]>::new();
+    /// Writes the row after the change `rank` to `row`, by undoing the additions that follow it. Returns false
+    /// if they outnumber `remaining_count`, which it reduces. The next call then continues with them.
+    fn undo_additions(
+        &mut self,
+        state: &PartitionState,
+        rank: usize,
+        row: &mut Vec<u8>,
+        remaining_count: &mut usize,
+    ) -> bool {
+        let position = self.sorted[rank].0;
+        let (mut deltas, mut last_rank) = match self.partial_sum.take() {
+            Some(sum) if sum.start == position => (sum.deltas, find_rank(&self.sorted, sum.end)),
+            _ => (Deltas::new(), rank),
+        };
         let mut copy_row =
             |bytes: Option<&[u8]>| bytes.map(|bytes| bytes.clone_into(row)).is_some();
         let mut has_row = false;
-        let mut add_deltas = |change: StoredChange| {
-            for Term { field, delta, .. } in Term::iterate(change.terms.unwrap_or_default()) {
-                match deltas.iter_mut().find(|(other, _)| **other == *field) {
-                    Some((_, sum)) => *sum = sum.wrapping_add(delta),
-                    None => deltas.push((field.into(), delta)),
-                }
+        while let Some(&(_, location)) = self.sorted.get(last_rank + 1) {
+            if *remaining_count == 0 {
+                let (start, end) = (position, self.sorted[last_rank].0);
+                self.partial_sum = Some(Box::new(PartialSum { start, end, deltas }));
+                return false;
             }
-            has_row = copy_row(change.previous_row);
-            change.terms.is_some()
-        };
-        let addition_count = (self.sorted[rank + 1..].iter())
-            .take_while(|(_, location)| location.inspect_change(state, &mut add_deltas))
-            .count();
+            let is_addition = location.inspect_change(state, |change| {
+                for Term { field, delta, .. } in Term::iterate(change.terms.unwrap_or_default()) {
+                    match deltas.iter_mut().find(|(other, _)| **other == *field) {
+                        Some((_, sum)) => *sum = sum.wrapping_add(delta),
+                        None => deltas.push((field.into(), delta)),
+                    }
+                }
+                has_row = copy_row(change.previous_row);
+                change.terms.is_some()
+            });
+            if !is_addition {
+                break;
+            }
+            last_rank += 1;
+            *remaining_count -= 1;
+        }
         // At the end of the run, both orders have the same row.
-        let last_applied = self.applied[rank + addition_count];
+        let last_applied = self.applied[last_rank];
         if !has_row && !last_applied.inspect_change(state, |change| copy_row(change.row)) {
             let record = state.get_store(Space::Rows).get(self.get_key());
             copy_row(Some(record.map_or(&[], |record| decode_stored_row(record.value).row)));
         }
         deltas.iter().for_each(|(field, delta)| add_to_field(row, 0, field, delta.wrapping_neg()));
-        addition_count
+        true
     }
 }
 
@@ -193,6 +226,7 @@ impl ChangeIndex {
             table.sorted.remove_item(table_rank);
             row.sorted.remove_item(rank);
             row.applied.remove_item(0);
+            row.partial_sum.take_if(|sum| sum.start <= position);
             row.cached_row.take_if(|(cached_position, _)| *cached_position < position);
             if row.sorted.is_empty() {
                 self.row_keys.remove_value(self.rows.remove(row_key as usize).hash, row_key);
@@ -212,24 +246,26 @@ impl ChangeIndex {
     }
 
     /// Passes the changes above `start` and at or below `end` to `visitor`, until it returns false. The index
-    /// must be complete, and no later change may be at or below `end`.
+    /// must be complete, and no later change may be at or below `end`. Returns the position of a change whose row
+    /// needs a further call.
     pub fn visit_changes(
         &mut self,
         state: &PartitionState,
         start: ChangePosition,
         end: ChangePosition,
         mut visitor: impl FnMut(ChangePosition, PageChange) -> bool,
-    ) {
+    ) -> Option<ChangePosition> {
         let mut changes =
             merge_changes(&self.tables, start).take_while(|(position, _)| *position <= end);
         let (mut spare_buffer, mut previous_change) = (Vec::new(), None);
+        let mut remaining_count = MAX_UNDONE_COUNT;
         for count in 0.. {
             if count % PREFETCHED_COUNT == 0 {
                 let row_keys =
                     changes.clone().take(PREFETCHED_COUNT).map(|&(_, row_key)| row_key).dedup();
                 prefetch_rows(state, row_keys.map(|row_key| self.rows[row_key as usize].get_key()));
             }
-            let Some(&(position, row_key)) = changes.next() else { return };
+            let &(position, row_key) = changes.next()?;
             let row = &mut self.rows[row_key as usize];
             let rank = match previous_change {
                 Some((previous_key, previous_rank)) if previous_key == row_key => previous_rank + 1,
@@ -253,8 +289,12 @@ impl ChangeIndex {
                         .for_each(|term| add_to_field(&mut bytes, 0, term.field, term.delta));
                 }
                 _ => {
-                    self.work_bytes +=
-                        row.undo_additions(state, rank, &mut bytes) * WORK_BYTES_PER_CHANGE
+                    let previous_count = remaining_count;
+                    let has_row = row.undo_additions(state, rank, &mut bytes, &mut remaining_count);
+                    self.work_bytes += (previous_count - remaining_count) * WORK_BYTES_PER_CHANGE;
+                    if !has_row {
+                        return Some(position);
+                    }
                 }
             }
             // Versions follow the order of application, so that they ascend and the last one is current.
@@ -279,9 +319,10 @@ impl ChangeIndex {
                 spare_buffer = bytes;
             }
             if !may_continue {
-                return;
+                break;
             }
         }
+        None
     }
 
     #[inline]
@@ -309,6 +350,7 @@ impl ChangeIndex {
         changes.insert_item(table_rank, (position, row_key));
         row.sorted.insert_item(find_rank(&row.sorted, position), (position, location));
         row.applied.insert_item(row.applied.len(), location);
+        row.partial_sum.take_if(|sum| position < sum.end);
     }
 
     /// Returns the key in `rows` of the row `key` of the queue `table_index`.
@@ -321,7 +363,7 @@ impl ChangeIndex {
         row_key.unwrap_or_else(|| {
             let (mut key_bytes, group_length) = (SmallVec::from_slice(key.group), key.group.len());
             key_bytes.extend_from_slice(key.sort_key);
-            let (sorted, applied, cached_row) = Default::default();
+            let (sorted, applied, cached_row, partial_sum) = Default::default();
             let row = RowChanges {
                 table_index,
                 key_bytes,
@@ -330,6 +372,7 @@ impl ChangeIndex {
                 sorted,
                 applied,
                 cached_row,
+                partial_sum,
             };
             let row_key = self.rows.insert(row) as u32;
             self.row_keys.insert_value(hash, row_key);

@@ -281,6 +281,19 @@ pub fn iterate_current_cursors(
     records.filter(move |record| record.version >= data_loss_index)
 }
 
+/// Returns the data loss index in the positions of the intent `intent_index`, given the current
+/// `data_loss_index`. Copies that a recovery has lost may have delivered its changes, so they keep their era.
+#[inline]
+pub fn select_data_loss_index(
+    state: &PartitionState,
+    data_loss_index: LogIndex,
+    intent_index: Option<LogIndex>,
+) -> LogIndex {
+    (intent_index.filter(|&index| index < data_loss_index))
+        .and_then(|index| stampede_replication::find_earlier_data_loss_index(state, index))
+        .unwrap_or(data_loss_index)
+}
+
 /// Returns the position of the first change of the commit with `stamp`, which the entry `index` applies.
 #[inline]
 pub fn locate_commit(

@@ -12,10 +12,11 @@ use stampede_state::{Intent, PartitionState};
 use stampede_store::Key;
 
 use crate::context::FeedContext;
-use crate::cursor::FeedCursor;
+use crate::cursor::{FeedCursor, compute_receipt_offset};
 use crate::index::{ChangeIndex, WORK_BYTES_PER_CHANGE};
 use crate::queue::{StepLimit, count_change_bytes};
 use crate::record::QueuePoint;
+use crate::select_data_loss_index;
 use crate::short_backlog::ShortBacklog;
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -116,7 +117,12 @@ impl FeedCursor {
         let first_intent = self.find_first_intent(context.primary.get_state());
         let clock = context.latest_timestamp;
         let mut resolved_timestamp = first_intent.map_or(clock, |(_, vote)| vote);
-        let end = ChangePosition::find_last(context.data_loss_index, resolved_timestamp);
+        let data_loss_index = select_data_loss_index(
+            context.primary.get_state(),
+            context.data_loss_index,
+            first_intent.map(|(index, _)| index),
+        );
+        let end = ChangePosition::find_last(data_loss_index, resolved_timestamp);
         let changes = if self.points[..] == *queue_ends {
             PageChanges::default()
         } else {
@@ -128,7 +134,8 @@ impl FeedCursor {
             resolved_timestamp =
                 resolved_timestamp.min(CommitTimestamp(timestamp.0.saturating_sub(1)));
         }
-        let total_lost_count = context.recovery_index.saturating_add(self.lost_count);
+        let total_lost_count =
+            compute_receipt_offset(context.recovery_index).wrapping_add(self.lost_count);
         let header = ChangePage {
             lost_count: self.lost_count.saturating_sub(self.acknowledged_lost_count),
             changes: &[],
@@ -228,9 +235,11 @@ impl FeedCursor {
             has_unresolved_change: index.iterate_positions(end).next().is_some(),
             ..PageChanges::default()
         };
-        index.visit_changes(state, self.acknowledged_position, end, |position, change| {
-            changes.add_change(position, change, max_bytes)
-        });
+        let unfinished_position =
+            index.visit_changes(state, self.acknowledged_position, end, |position, change| {
+                changes.add_change(position, change, max_bytes)
+            });
+        changes.next_change = changes.next_change.or(unfinished_position.zip(Some(0)));
         changes
     }
 

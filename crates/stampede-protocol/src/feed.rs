@@ -208,8 +208,8 @@ impl ChangePosition {
 pub struct Receipt {
     /// The end of the page.
     pub position: ChangePosition,
-    /// The partition's [`FeedStatus::lost_count`] at the time of the page, plus the index of its last
-    /// restore or forced recovery. That index identifies the log that has issued the receipt (R68).
+    /// The partition's [`FeedStatus::lost_count`] at the time of the page, plus a hash of the index of its
+    /// last restore or forced recovery. That index identifies the log that has issued the receipt (R68).
     pub total_lost_count: u64,
 }
 

@@ -66,8 +66,8 @@ pub use self::primary::{
 pub use self::replay::ReplicaReplay;
 pub use self::replica::Replica;
 pub use self::restore::{
-    DATA_LOSS_GROUP, apply_restore_request, get_data_loss_index, get_restore_index,
-    get_restore_stream_id, start_promotion,
+    DATA_LOSS_GROUP, apply_restore_request, find_earlier_data_loss_index, get_data_loss_index,
+    get_restore_index, get_restore_stream_id, start_promotion,
 };
 pub use self::shared::disk::DiskWriter;
 pub use self::shared::{BatchSender, SentPart, SharedResources};

@@ -8,6 +8,8 @@
 //!
 //! The copies of a standby already have their records, so its promotion needs only such an election.
 
+use std::ops::Bound;
+
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::LogIndex;
@@ -25,6 +27,9 @@ use crate::{Context, LocalCopy, Replica};
 
 /// The group of the metadata record that the barrier of a lossy recovery writes. Only its version is read.
 pub const DATA_LOSS_GROUP: &[u8] = b"data loss";
+/// The group of the records that keep the data loss index of the intents that survive a lossy recovery. The
+/// sort key is the index of its barrier, big-endian, and the value is the data loss index before it.
+pub(crate) const EARLIER_DATA_LOSS_GROUP: &[u8] = b"earlier data loss";
 
 /// Returns the id of the stream that last restored the partition, if any has.
 pub fn get_restore_stream_id(state: &PartitionState) -> Option<u64> {
@@ -48,6 +53,19 @@ pub fn get_data_loss_index(state: &PartitionState) -> LogIndex {
     let record =
         state.get_store(Space::Metadata).get(Key { group: DATA_LOSS_GROUP, sort_key: &[] });
     record.map_or(0, |record| record.version).max(get_restore_index(state))
+}
+
+/// Returns what [`get_data_loss_index`] was at `intent_index`, if a lossy recovery has changed it since.
+#[cold]
+pub fn find_earlier_data_loss_index(
+    state: &PartitionState,
+    intent_index: LogIndex,
+) -> Option<LogIndex> {
+    let start = intent_index.to_be_bytes();
+    let range = (Bound::Excluded(&start[..]), Bound::Unbounded);
+    let record =
+        state.get_store(Space::Metadata).scan(EARLIER_DATA_LOSS_GROUP, range, false).next();
+    record?.value.try_into().ok().map(LogIndex::from_le_bytes)
 }
 
 /// Takes one step of a restore on the serving primary `replica`. The caller has checked that the

@@ -10,7 +10,9 @@ mod tail;
 use std::collections::{BTreeMap, BTreeSet};
 
 use stampede_execution::{Access, Execution, Source};
-use stampede_feed::{Feeds, RecordBuilder, is_valid_feed_record, locate_commit};
+use stampede_feed::{
+    Feeds, RecordBuilder, is_valid_feed_record, locate_commit, select_data_loss_index,
+};
 use stampede_history::{CommitStamp, RowChange};
 use stampede_metadata::{
     AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, CLOCK_GROUP, LOG_READERS_GROUP, ROLE_GROUP,
@@ -228,7 +230,7 @@ impl Snapshot {
                 let stamp = CommitStamp { timestamp: commit.timestamp, home, vote };
                 let accesses =
                     self.compute_late_accesses(body, index, tables, commit, whole_state)?;
-                self.apply_intent(&accesses, index, stamp, id, feeds.as_deref_mut());
+                self.apply_intent(&accesses, index, stamp, id, feeds.as_deref_mut(), whole_state);
             } else if let Some(&CommittedIntent { timestamp, ref bindings, .. }) =
                 committed.range(first..=last).next()
             {
@@ -248,7 +250,7 @@ impl Snapshot {
                     }
                 };
                 let stamp = CommitStamp { timestamp, home, vote };
-                self.apply_intent(accesses, index, stamp, id, feeds.as_deref_mut());
+                self.apply_intent(accesses, index, stamp, id, feeds.as_deref_mut(), whole_state);
             } else {
                 discarded.push((index, payload));
             }
@@ -320,14 +322,17 @@ impl Snapshot {
         stamp: CommitStamp,
         id: Option<TransactionId>,
         mut feeds: Option<&mut Feeds>,
+        whole_state: Option<&PartitionState>,
     ) {
         let Self { state, tail, settled_version, .. } = self;
         let (diverged_version, mut builder) =
             (tail.issue_diverged_version(), RecordBuilder::default());
-        builder.start_transaction(
-            locate_commit(get_data_loss_index(state), stamp, diverged_version),
-            id,
+        let data_loss_index = select_data_loss_index(
+            whole_state.unwrap_or(state),
+            get_data_loss_index(state),
+            Some(index),
         );
+        builder.start_transaction(locate_commit(data_loss_index, stamp, diverged_version), id);
         for access in AccessRecord::iterate(accesses).filter(|access| access.kind.is_write()) {
             let version = match access.kind {
                 // The source may first have applied an addition that the cut lacks (R13).

@@ -1,7 +1,7 @@
 //! Logs writes to rows, with their timestamps and expiry times, and records them for reads and feeds.
 
 use stampede_execution::{Access, Execution};
-use stampede_feed::{RecordBuilder, locate_commit};
+use stampede_feed::{RecordBuilder, locate_commit, select_data_loss_index};
 use stampede_history::{CommitStamp, Effect, RowChange, RowHistory};
 use stampede_protocol::id::{LogIndex, TransactionId};
 use stampede_protocol::idempotency::is_key_group;
@@ -23,7 +23,7 @@ pub(crate) fn write_changes(
     id: Option<TransactionId>,
     stamp: CommitStamp,
 ) {
-    let (mut entry, mut recorder) = open_changes(context, stamp, id);
+    let (mut entry, mut recorder) = open_changes(context, stamp, id, intent_index);
     write_execution(&mut entry, &mut recorder, execution, intent_index);
     feeds::write_records(context);
     watch_expiring_rows(context, execution);
@@ -85,7 +85,7 @@ pub(crate) fn write_staged_changes(
     write_records: impl FnOnce(&mut Vec<u8>),
 ) {
     let id = find_transaction_id(context, intent_index);
-    let (mut entry, mut recorder) = open_changes(context, stamp, id);
+    let (mut entry, mut recorder) = open_changes(context, stamp, id, Some(intent_index));
     entry.write_accesses(write_records, |record, hash, previous| {
         recorder.record_change(&RowChange::new(record, hash, previous));
     });
@@ -109,7 +109,7 @@ pub(crate) fn write_intent_changes(
     stamp: CommitStamp,
 ) -> Option<u64> {
     let id = find_transaction_id(context, intent_index);
-    let (mut entry, mut recorder) = open_changes(context, stamp, id);
+    let (mut entry, mut recorder) = open_changes(context, stamp, id, Some(intent_index));
     let expiry_ms = entry.commit_intent(intent_index, |record, hash, previous| {
         recorder.record_change(&RowChange::new(record, hash, previous));
     });
@@ -122,7 +122,7 @@ pub(crate) fn write_intent_changes(
 pub(crate) fn write_expiry(context: &mut Context, key: Key, updates: Option<&Execution>) {
     let (stamp, deletion) =
         (context.issue_stamp(), AccessRecord { kind: AccessKind::Delete, key, body: &[] });
-    let (mut entry, mut recorder) = open_changes(context, stamp, None);
+    let (mut entry, mut recorder) = open_changes(context, stamp, None, None);
     entry.write_accesses(
         |output| deletion.write(output),
         |_, hash, previous| {
@@ -160,11 +160,17 @@ fn open_changes<'a>(
     context: &'a mut Context,
     stamp: CommitStamp,
     id: Option<TransactionId>,
+    intent_index: Option<LogIndex>,
 ) -> (EntryWriter<'a>, ChangeRecorder<'a>) {
     let Context { primary, service, history, record_builder: builder, .. } = context;
     let index = primary.get_next_index();
     if service.feeds.is_some() {
-        builder.start_transaction(locate_commit(service.feeds.data_loss_index, stamp, index), id);
+        let data_loss_index = select_data_loss_index(
+            primary.get_state(),
+            service.feeds.data_loss_index,
+            intent_index,
+        );
+        builder.start_transaction(locate_commit(data_loss_index, stamp, index), id);
     }
     let mut entry = primary.open_entry();
     entry.write_timestamp(stamp.timestamp);

@@ -17,6 +17,7 @@ use std::cmp::Reverse;
 
 use stampede_base::Turn;
 use stampede_protocol::client::{NOTIFICATION_ID, ResponseBody};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::FrameBody;
 use stampede_protocol::id::{LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::limits::REPLICA_COUNT;
@@ -44,7 +45,7 @@ use self::tracker::{ProgressTracker, Quorum};
 use crate::coverage_marks::Mark;
 use crate::local_copy::RECOVERY_GROUP;
 use crate::log::{RecoveryBarrier, ReplicatedLog};
-use crate::restore::DATA_LOSS_GROUP;
+use crate::restore::{DATA_LOSS_GROUP, EARLIER_DATA_LOSS_GROUP, get_data_loss_index};
 use crate::{Context, LocalCopy, View};
 
 /// The state that a replica has only while it is the primary.
@@ -248,9 +249,18 @@ impl Primary {
             sort_key: &[],
             value: Some(&record),
         };
+        let (sort_key, value) =
+            (&index.to_be_bytes(), get_data_loss_index(&copy.state).to_le_bytes());
         let mut mutations = vec![mutation];
         if matches!(election.quorum, ForcedQuorum::NewLineage { .. }) {
             mutations.push(Mutation { group: DATA_LOSS_GROUP, ..mutation });
+            // A primary of cluster version 1 would deliver positions above those that these intents then get.
+            if context.cluster.cluster_version >= ClusterVersion::SECOND
+                && !copy.state.get_intents().is_empty()
+            {
+                let (group, value) = (EARLIER_DATA_LOSS_GROUP, Some(&value[..]));
+                mutations.push(Mutation { group, sort_key, value, ..mutation });
+            }
         }
         self.append_skipping_barrier(index, &mutations, configuration, copy, context);
     }

@@ -7,9 +7,11 @@ use rand::{Rng, SeedableRng};
 use stampede_backup::recovery::Remedy;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
+use stampede_protocol::feed::{ChangePage, FeedRequest, ReadOptions};
+use stampede_protocol::frame::decode;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::operator::{create_feed, drain_feed};
+use stampede_sim::operator::{call_feed, create_feed, drain_feed};
 use stampede_sim::{DiskDamage, Options, Simulation, Verdict};
 
 use super::force_recovery;
@@ -355,6 +357,27 @@ fn feed_sorts_a_backlog_that_one_request_cannot_index() {
     add_behind_stalled_transfer(&mut simulation, 20_000);
     let (balances, _) = drain_balances(&mut simulation);
     assert!(balances.into_iter().eq((0..=20_000).map(|count| 2 + 1000 * count)));
+}
+
+#[test]
+fn rows_of_a_long_backlog_of_additions_take_several_requests() {
+    const COUNT: i64 = 70_000;
+    let mut simulation = create_accounts();
+    create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+    add_behind_stalled_transfer(&mut simulation, COUNT as usize);
+    simulation.clear_filter();
+    read_balances(&mut simulation);
+    // Only a page whose index is complete has a resolved timestamp.
+    let (name, options) = ("deposits".to_owned(), ReadOptions::default());
+    let request = FeedRequest::Advance { name, receipt: None, needs_page: true, options };
+    let is_first_page_empty = (0..100).find_map(|_| {
+        let results = call_feed(&mut simulation, PARTICIPANT, &request);
+        let page: ChangePage = decode(&results).unwrap();
+        (page.resolved_timestamp.0 > 0).then_some(page.changes.is_empty() && page.has_more)
+    });
+    assert_eq!(is_first_page_empty, Some(true), "one request has undone the whole backlog");
+    let (balances, _) = drain_balances(&mut simulation);
+    assert!(balances.into_iter().eq((0..=COUNT).map(|count| 2 + 1000 * count)));
 }
 
 #[test]

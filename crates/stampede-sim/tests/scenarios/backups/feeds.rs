@@ -10,7 +10,8 @@ use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{
-    FeedContent, RestoreStream, call_feed, create_feed, drain_feed, is_feed_suspended, resume_feed,
+    FeedContent, RestoreStream, call_feed, create_feed, drain_feed, is_feed_suspended,
+    recover_partition, resume_feed,
 };
 use stampede_sim::{DiskDamage, Options, Simulation, Ticket, Verdict};
 
@@ -222,6 +223,55 @@ fn receipt_from_another_restore_of_the_backup_acknowledges_no_change() {
     let eras = [foreign_receipt, own_receipt].map(|receipt| receipt.position.to_number() >> 96);
     assert_eq!(eras[0], eras[1]);
     assert_eq!(drain_feed(&mut second, HOME, "deposits").positions.len(), 2);
+}
+
+#[test]
+fn intent_that_survives_a_lossy_recovery_keeps_its_position() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+    let servers = simulation.get_members(PARTICIPANT);
+    let mut data_loss_index = 0;
+    for _ in 0..2 {
+        // A `Commit` within one server passes no filter.
+        if simulation.find_primary(HOME) == simulation.find_primary(PARTICIPANT) {
+            simulation.migrate(HOME, simulation.get_members(HOME)[1]);
+        }
+        intercept(&mut simulation, Verdict::Drop, |message| {
+            matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+        });
+        let timestamp = simulation.execute(1, &create_transfer(&simulation)).unwrap().timestamp;
+        let mut put = Transaction::new();
+        put.put((TABLE, &simulation.find_key(PARTICIPANT), "later"), &Row::new());
+        let later_timestamp = simulation.execute(1, &put).unwrap().timestamp;
+        simulation.run_for(to_millis(100));
+        servers.into_iter().for_each(|server| simulation.cut_power(server));
+        simulation.damage_disk(servers[1], DiskDamage::Erase);
+        servers[..2].iter().for_each(|&server| simulation.start_server(server));
+        simulation.run_for(to_millis(1000));
+        let recover_partitions = |simulation: &mut Simulation, partitions: &[PartitionId]| {
+            for &partition in partitions {
+                recover_partition(simulation, partition, &servers[..2], Remedy::AcceptDataLoss);
+            }
+        };
+        recover_partitions(&mut simulation, &[PartitionId::SYSTEM, PARTICIPANT]);
+        simulation.restart_client(1, 0);
+        resume_feed(&mut simulation, PARTICIPANT, "deposits");
+        assert_eq!(drain_feed(&mut simulation, PARTICIPANT, "deposits").positions, []);
+
+        simulation.clear_filter();
+        recover_partitions(&mut simulation, &[HOME, PartitionId(2), PartitionId(3)]);
+        read_balances(&mut simulation);
+        let expected_positions = [(timestamp, HOME), (later_timestamp, PARTICIPANT)]
+            .map(|(timestamp, home)| ChangePosition::from_commit(data_loss_index, timestamp, home));
+        let positions = drain_feed(&mut simulation, PARTICIPANT, "deposits").positions;
+        assert_eq!(positions, expected_positions);
+        let (name, options) = ("deposits".to_owned(), ReadOptions::default());
+        let request = FeedRequest::Advance { name, receipt: None, needs_page: true, options };
+        let results = call_feed(&mut simulation, PARTICIPANT, &request);
+        data_loss_index = decode::<ChangePage>(&results).unwrap().data_loss_index;
+        simulation.start_server(servers[2]);
+        simulation.wait_until_healthy();
+    }
 }
 
 #[test]
