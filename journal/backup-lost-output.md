@@ -16,6 +16,8 @@ Three leads of the same tester, from reading, were in the same code:
 | A repeated write found the file of an attempt whose directory sync had failed, and took it for durable | It writes the file again |
 | An interrupted deletion looked like damage, and staging files were never deleted | A deletion first stores a marker, and removes the whole directory |
 
+A model tester of this fix found that each restart resumed the damaged chain, and reported its gap again. The writer now marks that chain as abandoned.
+
 **Tests.** `lost_object_or_moved_directory_is_reported_and_replaced_by_a_new_base`, `interrupted_deletion_is_no_damage_and_its_repetition_removes_staging_files`.
 No test injects the failed sync.
 

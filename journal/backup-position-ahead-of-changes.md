@@ -11,7 +11,8 @@ Readers, and the running backup, fail unless those ranges are contiguous and end
 
 **Chains of 0.2.0** can be checked, with false alarms but without misses. Only a manifest of at least 256 MiB can be ahead, so the reader looks for positions
 in those that no record reaches. It refuses the later times unless `--accept-data-loss` is given. A writer does not continue a chain of 0.2.0 that ends with such a manifest, and takes a new base at once
-if the chain has one.
+if the chain has one. A model tester of this fix found that it did so silently, and it now logs an error.
+The flag cannot restore a commit whose intent is lost.
 
 | Attempt | Result |
 |---|---|

@@ -12,7 +12,7 @@ use stampede_state::select_table_records;
 
 use super::contiguity::{EntryTracker, LegacyGapDetector, UnprovenEntries};
 use super::format_time;
-use super::location::{Chain, Location, create_damage_error};
+use super::location::{Chain, Location, Marker, create_damage_error};
 use super::manifest::{read_cluster_id, read_manifest, read_manifests};
 use crate::assembler::FileAssembler;
 use crate::capture::{CaptureEvent, Cut};
@@ -84,7 +84,8 @@ impl CutSearch {
                     return Ok(later.unwrap_or(found));
                 }
                 Ok(None) => {}
-                Err(BackupError::Damaged(_)) if location.is_deleted(chain).await? => {}
+                Err(BackupError::Damaged(_))
+                    if location.has_marker(chain, Marker::Deleted).await? => {}
                 // An older chain may hold the same timestamp.
                 Err(error @ BackupError::Damaged(_)) if self.timestamp.is_some() => {
                     damage = damage.or((earlier_chain_count == 0).then_some(error))
@@ -118,7 +119,11 @@ impl CutSearch {
                 Ok(None) => {}
                 Ok(Some([_, last])) if last <= cut.timestamp => break,
                 Ok(Some(_)) => return self.search_chain(location, chain).await,
-                Err(BackupError::Damaged(_)) if location.is_deleted(chain).await? => break,
+                Err(BackupError::Damaged(_))
+                    if location.has_marker(chain, Marker::Deleted).await? =>
+                {
+                    break;
+                }
                 Err(error @ BackupError::Damaged(_)) => {
                     self.warnings.push(format!("cannot tell whether {chain} ends later: {error}"));
                     break;

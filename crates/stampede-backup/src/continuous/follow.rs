@@ -15,7 +15,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::chain::{ChainOutput, ChainWriter};
-use super::location::{Chain, Location};
+use super::location::{Chain, Location, Marker};
 use super::manifest::{ChainEnd, ChainSummary, read_chain_end, read_cluster_id};
 use super::verify::LISTING_INTERVAL;
 use super::{BackupMetrics, format_time};
@@ -79,6 +79,7 @@ struct Follower<'a> {
     running_chains: Vec<RunningChain>,
     writers: JoinSet<(Chain, BackupError)>,
     listings: JoinSet<Listing>,
+    /// The tasks that delete or mark a chain.
     deletions: JoinSet<()>,
 }
 
@@ -153,6 +154,10 @@ impl Follower<'_> {
                 StoredChain::Deleted => {
                     _ = self.deletions.spawn(delete_chain(location.clone(), chain))
                 }
+                // No earlier chain can close the gap to a complete one.
+                StoredChain::Damaged if min_end < CommitTimestamp::MAX => {
+                    min_end = CommitTimestamp::ZERO
+                }
                 StoredChain::Empty | StoredChain::Damaged => {}
             }
         }
@@ -222,6 +227,9 @@ impl Follower<'_> {
         for running in self.running_chains.extract_if(.., |running| running.chain == chain) {
             let partition_count = running.summary.borrow().cluster.partition_count;
             self.metrics.recopied_count.inc_by(partition_count.into());
+            let location = self.location.clone();
+            self.deletions
+                .spawn(async move { location.store_marker(chain, Marker::Abandoned).await });
         }
         self.chains.entry(chain).and_modify(|timestamps| *timestamps = None);
         let last = self.chains.values().flatten().map(|&[_, last]| last).max();
@@ -321,8 +329,10 @@ async fn read_stored_chain(
     location: Location,
     chain: Chain,
 ) -> Result<(Chain, StoredChain), BackupError> {
-    if location.is_deleted(chain).await? {
+    if location.has_marker(chain, Marker::Deleted).await? {
         return Ok((chain, StoredChain::Deleted));
+    } else if location.has_marker(chain, Marker::Abandoned).await? {
+        return Ok((chain, StoredChain::Damaged));
     }
     match read_chain_end(&location, chain).await {
         Err(error @ BackupError::Damaged(_)) => {

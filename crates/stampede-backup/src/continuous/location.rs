@@ -60,9 +60,21 @@ impl Chain {
         format!("{self}/changes/{sequence:012}-{checksum:016x}").into()
     }
 
-    fn locate_deletion_marker(self) -> Path {
-        format!("{self}/deleted").into()
+    fn locate_marker(self, marker: Marker) -> Path {
+        match marker {
+            Marker::Deleted => format!("{self}/deleted").into(),
+            Marker::Abandoned => format!("{self}/abandoned").into(),
+        }
     }
+}
+
+/// An empty object that says why a chain is incomplete.
+#[derive(Clone, Copy)]
+pub(super) enum Marker {
+    /// Its deletion has begun.
+    Deleted,
+    /// Its writer has found it damaged, and has reported that.
+    Abandoned,
 }
 
 /// An encoded object.
@@ -336,18 +348,24 @@ impl Location {
         }
     }
 
-    /// Returns whether the deletion of `chain` has begun.
-    pub(super) async fn is_deleted(&self, chain: Chain) -> Result<bool, BackupError> {
-        match self.store.get(&chain.locate_deletion_marker()).await {
+    /// Tries to store `marker`. It only prevents a wrong message, so a full disk may refuse it.
+    pub(super) async fn store_marker(&self, chain: Chain, marker: Marker) {
+        self.create_object(&chain.locate_marker(marker), &Object::encode(&[])).await.ok();
+    }
+
+    pub(super) async fn has_marker(
+        &self,
+        chain: Chain,
+        marker: Marker,
+    ) -> Result<bool, BackupError> {
+        match self.store.get(&chain.locate_marker(marker)).await {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
     }
 
     pub(super) async fn delete_chain(&self, chain: Chain) -> Result<(), BackupError> {
-        // The marker only separates an interrupted deletion from damage, so a full disk may refuse it.
-        let marker = Object::encode(&[]);
-        self.create_object(&chain.locate_deletion_marker(), &marker).await.ok();
+        self.store_marker(chain, Marker::Deleted).await;
         for prefix in [format!("{chain}/manifests"), format!("{chain}/changes"), chain.to_string()]
         {
             if let Some(directory) = &self.directory {

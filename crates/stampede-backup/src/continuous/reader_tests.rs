@@ -13,7 +13,7 @@ use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::time::CommitTimestamp;
 use tempfile::TempDir;
 
-use super::location::{Chain, Object};
+use super::location::{Chain, Marker, Object};
 use super::manifest::{ChainSummary, Manifest, read_chain_end};
 use super::{ExtractOptions, Location, extract_backup};
 use crate::capture::{CaptureEvent, Cut, PartitionPosition};
@@ -231,7 +231,7 @@ async fn interrupted_deletion_is_no_damage_and_its_repetition_removes_staging_fi
     location.delete_chain(Chain(1)).await.unwrap_err();
     fs::remove_file(path.join("changes")).unwrap();
     fs::rename(path.join("moved"), path.join("changes")).unwrap();
-    assert!(location.is_deleted(Chain(1)).await.unwrap());
+    assert!(location.has_marker(Chain(1), Marker::Deleted).await.unwrap());
     assert_eq!(location.list_manifests(Chain(1)).await.unwrap(), BTreeSet::new());
     let result = extract_timestamp(&directory, Some(15)).await;
     assert!(matches!(result, Err(BackupError::TimeNotCovered { .. })), "{result:?}");

@@ -80,8 +80,14 @@ impl ChainVerifier<'_> {
                 }
                 _ => {}
             }
-            if !self.entries.add_manifest(self.chain, &manifest)?.is_empty() {
-                self.has_unproven_entries.store(true, Ordering::Relaxed);
+            if !self.entries.add_manifest(self.chain, &manifest)?.is_empty()
+                && !self.has_unproven_entries.swap(true, Ordering::Relaxed)
+            {
+                tracing::error!(
+                    "release 0.2.0 may have omitted commits from {}, so a new base follows; `stampede restore \
+                     --verify-only --until TIME` checks the times before that",
+                    self.chain
+                );
             }
             self.changes.extend(manifest.object_checksums.iter().map(|&object| (sequence, object)));
         }

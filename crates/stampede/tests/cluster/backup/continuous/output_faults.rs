@@ -103,6 +103,11 @@ async fn lost_object_or_moved_directory_is_reported_and_replaced_by_a_new_base()
         };
         follow_during(&source, &backup, &metrics, steps).await;
         assert_eq!(backup.read_backup(&["export"]).await.as_ref(), Ok(&expected_lines));
+
+        // A restart leaves the damaged chain alone. Its verifier would report it at once.
+        let metrics = Arc::default();
+        follow_during(&source, &backup, &metrics, wait_for_cut(&metrics)).await;
+        assert_eq!(read_metric(&metrics, "recopied_partitions_total"), 0.0);
     };
     tokio::join!(check_loss(None), check_loss(Some("changes")), check_loss(Some("manifests")));
 }
