@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::ClientOptions;
@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
+use super::ages::ChainAges;
 use super::chain::{ChainOutput, ChainWriter};
 use super::location::{Chain, Location, Marker};
 use super::manifest::{ChainEnd, ChainSummary, read_chain_end, read_cluster_id};
@@ -75,6 +76,7 @@ struct Follower<'a> {
     cluster_id: Option<ClusterId>,
     /// Each stored chain, with its first and its last timestamp if its base is complete and it is intact.
     chains: BTreeMap<Chain, Option<[CommitTimestamp; 2]>>,
+    ages: ChainAges,
     /// The chain with the newest cuts, and its successor while that copies its base.
     running_chains: Vec<RunningChain>,
     writers: JoinSet<(Chain, BackupError)>,
@@ -98,6 +100,7 @@ pub async fn follow_cluster(
         location,
         metrics,
         cluster_id: None,
+        ages: ChainAges::default(),
         chains,
         running_chains,
         writers,
@@ -161,6 +164,8 @@ impl Follower<'_> {
                 StoredChain::Empty | StoredChain::Damaged => {}
             }
         }
+        let wall_clock = CommitTimestamp::from_unix_time(get_unix_time());
+        self.ages = ChainAges::from_stored_chains(&self.chains, wall_clock, Instant::now());
         self.running_chains.sort_by_key(|running| running.chain);
         if self.running_chains.last().is_none_or(|running| Some(running.chain) != last_chain) {
             self.start_chain(new_chain).await?;
@@ -272,6 +277,7 @@ impl Follower<'_> {
         for RunningChain { chain, summary, .. } in &self.running_chains {
             let Some([first, last]) = summary.borrow().timestamps else { continue };
             if self.chains.insert(*chain, Some([first, last])) == Some(None) {
+                self.ages.record_completion(*chain, Instant::now());
                 tracing::info!("{chain} is complete, and restores from {}", format_time(first));
             }
         }
@@ -296,6 +302,7 @@ impl Follower<'_> {
         let ChainSummary { timestamps, base_bytes, change_bytes, .. } = *running.summary.borrow();
         let Some([first, last]) = timestamps else { return false };
         last >= first + self.options.base_interval
+ || self.ages.get_age(running.chain, Instant::now()) >= self.options.base_interval
             || change_bytes > MIN_CHANGE_BYTES.max(MAX_CHANGE_RATIO * base_bytes)
             || running.has_unproven_entries.load(Ordering::Relaxed)
             // Its successor was abandoned, and fails each restore until a later chain is complete.
@@ -308,14 +315,16 @@ impl Follower<'_> {
         if let Some(running) = self.running_chains.first()
             && let Some([_, last]) = self.chains[&running.chain]
         {
-            // One clock that is ahead, of the cluster or of this machine, deletes nothing early.
-            let now = last.min(CommitTimestamp::from_unix_time(get_unix_time()));
-            let is_old = |[first, _]: [CommitTimestamp; 2]| first + self.options.retention <= now;
-            if let Some((&oldest_kept, _)) =
-                self.chains.iter().rfind(|(_, timestamps)| timestamps.is_some_and(is_old))
-            {
+            // The period ends at the last cut, so an outage of the cluster deletes nothing.
+            let (now, retention) = (Instant::now(), self.options.retention);
+            let is_old = |&(&chain, timestamps): &(&Chain, &Option<[CommitTimestamp; 2]>)| {
+                timestamps.is_some_and(|[first, _]| first + retention <= last)
+                    && self.ages.get_age(chain, now) >= retention
+            };
+            if let Some((&oldest_kept, _)) = self.chains.iter().rfind(is_old) {
                 let end = oldest_kept.min(running.chain);
                 for (chain, _) in self.chains.extract_if(..end, |_, _| true) {
+                    self.ages.remove_chain(chain);
                     self.deletions.spawn(delete_chain(self.location.clone(), chain));
                 }
             }

@@ -4,6 +4,7 @@
 //! and then the changes. They are stored in objects, which a sequence of manifests lists. A manifest is
 //! written once its objects are durable, and never replaced, so a crash leaves a valid chain.
 
+mod ages;
 mod chain;
 mod contiguity;
 mod extract;
