@@ -6,6 +6,7 @@ mod keys;
 mod redaction;
 #[cfg(test)]
 mod tests;
+mod times;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -162,7 +162,8 @@ impl Client {
     /// Returns a new idempotency key. It is stored with the rows whose partition key is `scope`, such as the
     /// shopper, so that it adds no partition to their transactions. An empty `scope` means none.
     ///
-    /// The name holds the cluster, the cluster's time and the scope. A connected client sends no request.
+    /// The name holds the cluster, the cluster's time and the scope. A client that has not heard that time within
+    /// the last half second waits for one round trip.
     pub async fn generate_key(&self, scope: impl AsRef<[u8]>) -> Result<IdempotencyKey, Error> {
         self.generate_key_with(scope, None).await
     }
@@ -182,7 +183,10 @@ impl Client {
         loop {
             let scope = scope.to_vec();
             let generate = move |machine: &mut Machine| {
-                (machine.generate_key(&scope), machine.has_unversioned_server && !scope.is_empty())
+                (
+                    machine.generate_fresh_key(&scope),
+                    machine.has_unversioned_server && !scope.is_empty(),
+                )
             };
             match self.access_machine(generate).await? {
                 (Some(key), false) => return Ok(key),

@@ -7,7 +7,7 @@ use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::idempotency::{GeneratedKey, KeyStatus, SettleKey};
+use stampede_protocol::idempotency::{GeneratedKey, KeyStatus, MAX_KEY_CLOCK_SKEW, SettleKey};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 
@@ -74,6 +74,13 @@ impl<T> ClientMachine<T> {
         let (cluster_tag, scope) =
             (GeneratedKey::get_cluster_tag(cluster), Some(scope).filter(|scope| !scope.is_empty()));
         Some(GeneratedKey { cluster_tag, generation, scope }.format_name(self.rng.random()).into())
+    }
+
+    /// Like [`Self::generate_key`], but also returns `None` unless a server has just stated the cluster's time. A
+    /// restore, a promotion or a lossy recovery expires the earlier times, and then waits for [`MAX_KEY_CLOCK_SKEW`].
+    pub fn generate_fresh_key(&mut self, scope: &[u8]) -> Option<IdempotencyKey> {
+        self.executor.router.limit_generation_age(MAX_KEY_CLOCK_SKEW, self.executor.now);
+        self.generate_key(scope)
     }
 
     pub(super) fn start_key_query(

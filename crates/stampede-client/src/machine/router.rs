@@ -86,6 +86,7 @@ pub(super) struct Router {
     /// By the direct link to a replica.
     proxy_searches: BTreeMap<LinkIndex, Search>,
     generation: Option<ClientGeneration>,
+    generation_received_at: Timestamp,
     generation_expires_at: Timestamp,
     generation_refresh_at: Timestamp,
     generation_search: Search,
@@ -141,6 +142,7 @@ impl Router {
             probes: Vec::new(),
             proxy_searches: BTreeMap::new(),
             generation: None,
+            generation_received_at: Timestamp::default(),
             generation_expires_at: Timestamp::default(),
             generation_refresh_at: Timestamp::default(),
             generation_search: Search::default(),
@@ -179,6 +181,17 @@ impl Router {
         self.generation.filter(|_| now < self.generation_expires_at)
     }
 
+    /// Makes the cached generation expire if it is older than `max_age`, and due for a refresh after half of that.
+    pub fn limit_generation_age(&mut self, max_age: Duration, now: Timestamp) {
+        let age = now - self.generation_received_at;
+        if age >= max_age / 2 {
+            self.generation_refresh_at = self.generation_refresh_at.min(now);
+        }
+        if age >= max_age {
+            self.generation_expires_at = self.generation_expires_at.min(now);
+        }
+    }
+
     pub fn invalidate_generation(&mut self) {
         self.generation_expires_at = Timestamp::default();
         self.generation_refresh_at = Timestamp::default();
@@ -194,6 +207,7 @@ impl Router {
         } else {
             return;
         }
+        self.generation_received_at = now;
         self.generation_refresh_at = now + GENERATION_REFRESH_AGE;
         self.generation_expires_at = now + MAX_GENERATION_AGE;
     }

@@ -281,6 +281,9 @@ impl Worker {
         let is_deferred = client
             .principal
             .authorize_transaction_request(request)
+            .and_then(|()| {
+                client.principal.authorize_key_floor(request, environment.turn.unix_time)
+            })
             .map(|()| admission.throttle.get_resume_time(client) > environment.turn.now);
         let partition = partitions
             .get_and_mark_dirty(frame.partition)

@@ -111,7 +111,9 @@ impl Partition {
             }
             return;
         }
-        if let TransactionRequest::Prepare(prepare) = request {
+        if let TransactionRequest::Prepare(prepare) = request
+            && client.principal.can_prepare_directly(prepare, environment.turn.unix_time)
+        {
             let (messenger, id) = (environment.borrow_messenger(), frame.partition);
             return match engine.relay_prepare(messenger, id, prepare) {
                 Ok(()) => self.redirect_or_refuse(client, request_id, environment),

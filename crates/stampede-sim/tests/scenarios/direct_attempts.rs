@@ -14,6 +14,7 @@ use stampede_protocol::id::{ClientId, PartitionId, ServerId, TransactionId};
 use stampede_protocol::limits::MAX_KEY_BYTES;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::{PeerMessage, Relay};
+use stampede_protocol::principal::Action;
 use stampede_protocol::result::read_get_result;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{
@@ -22,6 +23,7 @@ use stampede_protocol::transaction::{
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{Body, Options, Simulation, Ticket, Verdict};
 
+use crate::outcomes::owners::create_principal;
 use crate::support::*;
 
 const ISSUER: u64 = 77;
@@ -377,6 +379,24 @@ fn repeated_execute_leaves_a_decided_attempt_alone() {
     assert_eq!(script.send_execute(&mut simulation).unwrap_err().code, ErrorCode::Cancelled);
     simulation.run_for(to_millis(10));
     assert_balances(&mut simulation, 2);
+}
+
+#[test]
+fn prepare_of_a_reader_or_with_an_outdated_priority_takes_no_lock() {
+    for (actions, age_us, expected_count) in [
+        (&[Action::Read][..], 0, 0),
+        (&[Action::Read, Action::Insert], 1_000_000, 0),
+        (&[Action::Read, Action::Insert], 0, 1),
+    ] {
+        let mut simulation = create_split_cluster(Options::new(1, 6));
+        let (script, mut share) = (ScriptedAttempt::new(&mut simulation), Transaction::new());
+        share.get((TABLE, &simulation.find_key(PARTICIPANT)));
+        simulation.set_client_principal(0, create_principal("catalog", TABLE, actions));
+        read_balances(&mut simulation);
+        let priority = Priority(simulation.get_wall_clock_us() - age_us);
+        ScriptedAttempt { id: None, priority, share, ..script }.send_prepare(&mut simulation);
+        assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), expected_count);
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ mod final_answers;
 mod key_reserve;
 mod key_rows;
 mod lifetimes;
-mod owners;
+pub mod owners;
 mod records;
 mod short_retentions;
 

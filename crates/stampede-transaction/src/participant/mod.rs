@@ -111,6 +111,12 @@ impl Participant {
         if self.is_overloaded(context) {
             context.decline_direct_attempts(caller, DeclineReason::Overload);
             context.send_message(home, ImmediateMessage::Dropped);
+        } else if !caller
+            .client
+            .principal
+            .can_prepare_directly(request, context.messenger.turn.unix_time)
+        {
+            context.send_message(home, ImmediateMessage::Dropped);
         } else if is_home_unavailable(context, request.home) {
             // Nobody could resolve the intent. A home that is available after all prepares again.
             context.send_message(home, ImmediateMessage::Dropped);

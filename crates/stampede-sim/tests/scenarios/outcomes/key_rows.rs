@@ -6,11 +6,12 @@ use stampede_client::{IdempotencyKey, Status, StatusQuery, Target, TransactionOp
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
+use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::idempotency::{
     DIGEST_FIELD, ERROR_FIELD, KEY_TABLE, compute_digests, create_cancellation,
 };
 use stampede_protocol::operation::OnExpire;
-use stampede_protocol::principal::Action;
+use stampede_protocol::principal::{Action, Principal};
 use stampede_protocol::transaction::{Execute, TransactionRequest};
 use stampede_protocol::{EncodeValue, Row, Transaction};
 use stampede_sim::{Node, Options, Simulation, Verdict};
@@ -217,4 +218,19 @@ fn resend_of_a_hold_is_a_replay_with_either_type_of_its_sort_keys() {
             );
         }
     }
+}
+
+#[test]
+fn import_cannot_expire_the_keys_of_the_next_day() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.set_client_principal(0, Principal::from_level(AccessLevel::ReadWrite));
+    for (lead, expected) in [(DAY, Err(ErrorCode::PermissionDenied)), (to_millis(60_000), Ok(()))] {
+        let floor_ms = simulation.get_wall_clock_us() / 1000 + lead.as_millis() as u64;
+        let request = RequestBody::Transaction(TransactionRequest::RaiseKeyFloor(floor_ms));
+        let result = simulation.call(Target::Primary(HOME), &request);
+        assert_eq!(result.map(drop).map_err(|error| error.code), expected);
+    }
+    simulation.run_for(to_millis(61_000));
+    let key = create_uuid_key(&mut simulation);
+    assert_eq!(execute_deposit(&mut simulation, &key), Ok(false));
 }
