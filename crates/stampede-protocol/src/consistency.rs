@@ -9,6 +9,8 @@ use crate::time::CommitTimestamp;
 
 /// How far a client's timestamp may raise the commit clock above the wall clock.
 pub const MAX_CLIENT_LEAD: Duration = Duration::from_secs(5);
+/// The same for a principal that may not write every table. Its request waits for a higher timestamp.
+pub const MAX_RESTRICTED_LEAD: Duration = Duration::from_millis(100);
 const FUTURE_TIMESTAMP_PREFIX: &str = "min_timestamp is ";
 
 /// What a transaction that cannot write is promised to see.

@@ -41,6 +41,7 @@ use std::time::Duration;
 
 pub use bulk_requests::{is_awaiting_restore, is_open_to_restore};
 pub use caller::Caller;
+pub use coordinator::must_await_timestamp;
 pub use engine::{Engine, ServingPartition};
 pub use job::Job;
 pub use messenger::Messenger;

@@ -26,7 +26,7 @@ use crate::admission::create_overload_error;
 use crate::bulk_requests::{check_capacity, decode_request, hold_value};
 use crate::caller::Caller;
 use crate::context::Context;
-use crate::coordinator::adopt_min_timestamp;
+use crate::coordinator::{adopt_min_timestamp, must_await_timestamp};
 use crate::expiry::log_clock_if_used;
 use crate::service::Timer;
 
@@ -97,7 +97,10 @@ pub(crate) fn handle_log_read(
     context.finish_dated_entry();
     context.finish_entry();
     // A timestamp that is far ahead makes the servers exchange their clocks, and only delays the cut.
-    adopt_min_timestamp(context, request.min_timestamp).ok();
+    if !must_await_timestamp(context.messenger.turn, caller.client.principal, request.min_timestamp)
+    {
+        adopt_min_timestamp(context, request.min_timestamp).ok();
+    }
     let clock = context.issue_timestamp();
     let resolved_timestamp = context.resolve_timestamp();
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use stampede_protocol::Consistency;
 use stampede_protocol::client::{
     NOTIFICATION_ID, Request, RequestBody, ResponseBody, SOURCE_CLUSTERS_GROUP,
 };
@@ -18,6 +19,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_store::Key;
 use stampede_transaction::check_image_source;
+use stampede_transaction::must_await_timestamp;
 
 use super::admission::class::{Class, MetadataKind};
 use super::coverage_marks::Mark;
@@ -277,6 +279,12 @@ impl Worker {
         let Self { environment, engine, partitions, admission, .. } = self;
         while let Some((client, byte_count)) = engine.statistics.large_results.pop() {
             admission.throttle.record_result(client, byte_count, environment);
+        }
+        if let TransactionRequest::Execute(execute) = request
+            && (execute.id.is_some() || execute.consistency == Consistency::Snapshot)
+            && must_await_timestamp(&mut environment.turn, client.principal, execute.min_timestamp)
+        {
+            admission.throttle.pause_client(client, environment.turn.now);
         }
         let is_deferred = client
             .principal

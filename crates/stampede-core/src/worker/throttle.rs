@@ -72,6 +72,15 @@ impl OutputThrottle {
         }
     }
 
+    /// Defers the requests of `client` for one interval, as if it had used up its results.
+    pub fn pause_client(&mut self, client: ClientHandle, now: Timestamp) {
+        let state = self.clients.entry(client).or_default();
+        if now >= state.interval_end {
+            state.interval_end = now + INTERVAL;
+        }
+        state.result_bytes = state.result_bytes.max(INTERVAL_BYTES);
+    }
+
     pub fn acknowledge_result(&mut self, client: ClientHandle, byte_count: usize) {
         let state = self.clients.get_mut(&client).expect("unacknowledged results keep the state");
         state.unacknowledged_bytes -= byte_count;

@@ -1,11 +1,11 @@
 //! The end of a transaction at its home: its writes, its outcome and its response (R11).
 
-use stampede_base::Trace;
+use stampede_base::{Trace, Turn};
 use stampede_execution::{Execution, to_row_name};
 use stampede_history::CommitStamp;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::admin::status::RowName;
-use stampede_protocol::consistency::check_min_timestamp;
+use stampede_protocol::consistency::{MAX_CLIENT_LEAD, MAX_RESTRICTED_LEAD, check_min_timestamp};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::TransactionId;
 use stampede_protocol::operation::{OperationKey, iterate_keys};
@@ -42,6 +42,29 @@ pub(super) fn check_deadline(context: &Context, deadline: Option<Timestamp>) -> 
     let delay_ms = (context.now - deadline).as_millis();
     let message = format!("the write was not executed: its deadline passed {delay_ms} ms ago");
     Err(Error::new(ErrorCode::Timeout, message))
+}
+
+/// Returns whether a request of `principal` must wait, because its `min_timestamp` would move everyone's commit
+/// times ahead. Cuts then fetch the clocks of the other servers, so the wait is short if one has issued it.
+#[inline]
+pub fn must_await_timestamp(
+    turn: &mut Turn,
+    principal: Principal,
+    min_timestamp: CommitTimestamp,
+) -> bool {
+    if principal.has_all_actions() || min_timestamp <= turn.commit_clock.get_latest() {
+        return false;
+    }
+    let limit = turn
+        .issue_timestamp()
+        .max(CommitTimestamp::from_unix_time(turn.unix_time) + MAX_RESTRICTED_LEAD);
+    // A higher one is refused.
+    let must_wait =
+        limit < min_timestamp && min_timestamp <= limit + MAX_CLIENT_LEAD + MAX_RESTRICTED_LEAD;
+    if must_wait {
+        turn.cuts.update(|barrier| barrier.record_demand(turn.now));
+    }
+    must_wait
 }
 
 /// Orders a request after its client's `min_timestamp` (R29), unless that is far ahead. Then a cut

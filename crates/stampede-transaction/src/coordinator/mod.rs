@@ -41,6 +41,7 @@ use stampede_state::Decision;
 
 use self::bindings::bind_transaction;
 pub(crate) use self::conclusion::adopt_min_timestamp;
+pub use self::conclusion::must_await_timestamp;
 use self::conclusion::{
     Identity, check_deadline, conclude_transaction, finish_trace, pace_callers, start_trace,
 };

@@ -4,15 +4,19 @@
 
 use std::time::Duration;
 
-use stampede_protocol::Transaction;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::principal::Action;
+use stampede_protocol::time::CommitTimestamp;
+use stampede_protocol::transaction::Execute;
+use stampede_protocol::{Consistency, Transaction};
 use stampede_sim::{Body, Message, Options, Simulation, Ticket, Verdict, WorkloadOptions};
 
 use super::HOUR_US;
 use super::real_time::{create_options, create_split_cluster, is_to_slow_group, set_fast_clocks};
+use crate::outcomes::owners::{create_principal, send_execute};
 use crate::support::*;
 
 /// Returns whether `message` would raise a slow clock, although no transaction has sent it.
@@ -128,6 +132,44 @@ fn client_recovers_from_a_timestamp_that_a_server_cannot_confirm() {
     assert!(error.code == ErrorCode::Unavailable && error.message.contains("clocks"), "{error}");
     let timestamp = simulation.execute(1, &overwrite).unwrap().timestamp;
     assert!(timestamp.to_unix_us() <= simulation.get_wall_clock_us());
+}
+
+#[test]
+fn reader_does_not_move_commit_times_ahead() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.set_client_principal(2, create_principal("catalog", TABLE, &[Action::Read]));
+    let mut read = Transaction::new();
+    read.get((TABLE, &simulation.find_key(HOME)));
+    let min_timestamp = CommitTimestamp(1000 * (simulation.get_wall_clock_us() + 4_900_000));
+    let execute =
+        Execute { min_timestamp, consistency: Consistency::Snapshot, ..Execute::default() };
+    let answer = send_execute(&mut simulation, 2, &read, execute);
+    for _ in 0..60 {
+        let commit = simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
+        let lead_us = commit.timestamp.to_unix_us().saturating_sub(simulation.get_wall_clock_us());
+        assert!(lead_us <= 100_000, "the commit is {lead_us} us ahead after {answer:?}");
+        simulation.run_for(to_millis(100));
+    }
+}
+
+#[test]
+fn writes_of_a_restricted_principal_ascend_promptly_beside_a_fast_clock() {
+    for offset_us in [50_000, 300_000, 2_000_000, 7_000_000, HOUR_US] {
+        let mut simulation = create_split_cluster(create_options(7));
+        simulation.set_client_principal(1, create_principal("shop", TABLE, &[Action::Write]));
+        simulation.set_wall_clock_offset(simulation.find_primary(HOME).unwrap(), offset_us);
+        let mut previous = CommitTimestamp::ZERO;
+        for (index, partition) in [HOME, PARTICIPANT].repeat(40).into_iter().enumerate() {
+            let start = simulation.get_time();
+            let commit = simulation.execute(1, &create_deposit(&simulation, &[partition])).unwrap();
+            let latency = simulation.get_time() - start;
+            assert!(latency < to_millis(100), "{latency:?} at an offset of {offset_us} us");
+            assert!(std::mem::replace(&mut previous, commit.timestamp) < commit.timestamp);
+            if index % 20 == 19 {
+                simulation.run_for(Duration::from_secs(4));
+            }
+        }
+    }
 }
 
 #[test]
