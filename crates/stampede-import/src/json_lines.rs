@@ -47,11 +47,6 @@ impl<R: Read> JsonLinesReader<R> {
                 &on_expire.map_err(|error| ImportError::at_line(self.line, error.message))?,
             );
         }
-        if put.iterate().any(|operation| operation.has_placeholders()) {
-            let message =
-                "an import takes no $chosen or $commit_time; write such a map as {\"$map\": ...}";
-            return Err(ImportError::at_line(self.line, message.to_owned()));
-        }
         validate_put(put, self.line)
     }
 }

@@ -65,6 +65,11 @@ pub trait RowReader {
 }
 
 fn validate_put(put: &Transaction, line: u64) -> Result<(), ImportError> {
+    if put.iterate().any(|operation| operation.has_placeholders()) {
+        let message =
+            "an import takes no $chosen or $commit_time; write such a map as {\"$map\": ...}";
+        return Err(ImportError::at_line(line, message));
+    }
     put.validate().map_err(|error| ImportError::at_line(line, error.message))?;
     if put.iterate().any(|operation| is_reserved_table(operation.table)) {
         return Err(ImportError::at_line(line, "table names that start with `$` are reserved"));

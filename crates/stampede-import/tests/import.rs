@@ -439,3 +439,48 @@ fn subtotal_with_any_label_is_named() {
     }
     assert_eq!(get_notices("sku,rank,n\na,1,5\nb,2,5\nc,3,5\n", CsvOptions::default()).len(), 0);
 }
+
+fn set_column_type(name: &str, column_type: ColumnType) -> CsvOptions {
+    CsvOptions { column_types: vec![(name.into(), column_type)], ..CsvOptions::default() }
+}
+
+#[test]
+fn explicit_type_does_not_resolve_an_ambiguous_point() {
+    for delimiter in ["\t", "|"] {
+        let text = "sku,count\nboots,12\nmug,25.000\n".replace(',', delimiter);
+        for column_type in [ColumnType::Integer, ColumnType::Float] {
+            let error = read_csv(&text, set_column_type("count", column_type)).unwrap_err();
+            assert!(
+                error.starts_with("line 3: \"25.000\" in column \"count\" is ambiguous"),
+                "{error}"
+            );
+        }
+        let decimal_separator = Some(DecimalSeparator::Comma);
+        let options =
+            CsvOptions { decimal_separator, ..set_column_type("count", ColumnType::Integer) };
+        assert_eq!(read_csv(&text, options).unwrap()[1].1, Row::new().with("count", 25_000));
+    }
+}
+
+#[test]
+fn stray_quotes_that_enclose_records_are_reported() {
+    let text = "sku,name,count\ncable,\"Pro cable,7\nlamp,Lamp,40\nmonitor,Monitor 27\",3\n";
+    let expected = "line 2: the quotes in column \"name\" enclose lines that look like records";
+    assert!(get_notices(text, CsvOptions::default())[0].starts_with(expected));
+    for text in [text.replace(',', "\t"), "sku\tname\na\t\"\r\nb\t\"\r\n".to_owned()] {
+        assert!(read_csv(&text, CsvOptions::default()).unwrap_err().starts_with(expected));
+        assert!(
+            get_notices(&text, set_column_type("name", ColumnType::String))[0]
+                .starts_with(expected)
+        );
+    }
+    let text = "sku\tname\tcount\ncable\t\"Pro\ncable\"\t7\n";
+    assert!(get_notices(text, CsvOptions::default()).is_empty());
+}
+
+#[test]
+fn json_cell_takes_no_placeholder() {
+    let text = "sku\ttime\na\t{\"$commit_time\": true}\n";
+    let error = read_csv(text, set_column_type("time", ColumnType::Json)).unwrap_err();
+    assert!(error.starts_with("line 2: an import takes no $chosen or $commit_time"), "{error}");
+}

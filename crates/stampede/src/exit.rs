@@ -24,6 +24,11 @@ const FINAL_OUTPUT_TIMEOUT: Duration = Duration::from_secs(2);
 #[error("{0}")]
 pub struct UsageError(pub &'static str);
 
+/// The context of an error after which some of a command's writes may have committed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct PartialWrite(pub String);
+
 /// Calls `exit_process` if the process outlives [`FINAL_OUTPUT_TIMEOUT`], as it does when nothing
 /// reads its standard error.
 pub fn start_exit_watchdog(exit_process: impl FnOnce() + Send + 'static) {
@@ -45,6 +50,8 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match code {
         _ if error.is::<UsageError>() => 2,
         Some(ErrorCode::InvalidRequest | ErrorCode::LimitExceeded) => 2,
+        // The codes 3 to 6 describe a single transaction.
+        _ if error.is::<PartialWrite>() => 1,
         Some(ErrorCode::ConditionFailed | ErrorCode::Cancelled | ErrorCode::FunctionFailed) => 3,
         Some(code) if code.is_retryable() => 4,
         Some(ErrorCode::OutcomeUnknown) => 5,

@@ -25,7 +25,7 @@ pub(super) struct ColumnProfile {
     long_numbers: NoticeCounter,
     /// Cells like `1,200` and `$4.25`, which are numbers whose value only the user knows.
     ambiguous_numbers: NoticeCounter,
-    /// The floats of a tab-separated file whose point may separate digit groups.
+    /// The floats of a file with tabs or `|` whose point may separate digit groups.
     ambiguous_floats: NoticeCounter,
 }
 
@@ -101,7 +101,13 @@ impl ColumnProfile {
 
     /// Returns the type, and a notice that names the cell that widened it or is converted.
     pub fn infer_type(self) -> Result<(ColumnType, Option<Notice>), ImportError> {
+        let has_only_ambiguous_floats = self.ambiguous_floats.get_count() == self.float_count;
         if let Some(column_type) = self.explicit_type {
+            if has_only_ambiguous_floats
+                && matches!(column_type, ColumnType::Integer | ColumnType::Float)
+            {
+                self.ambiguous_floats.reject_occurrences()?;
+            }
             let notice = self.long_numbers.0.filter(|_| column_type == ColumnType::Float);
             return Ok((column_type, notice));
         }
@@ -118,7 +124,7 @@ impl ColumnProfile {
             return Ok((ColumnType::String, self.booleans.0));
         }
         self.ambiguous_numbers.reject_occurrences()?;
-        if self.ambiguous_floats.get_count() == self.float_count {
+        if has_only_ambiguous_floats {
             self.ambiguous_floats.reject_occurrences()?;
         }
         Ok(if has_booleans {

@@ -96,7 +96,7 @@ pub(super) enum NumberFormat {
     Plain,
     /// Like `Plain`, except that `1.234` is ambiguous: semicolons suggest a decimal comma.
     PlainWithSemicolons,
-    /// Like `Plain`, except that a column with `1.234` needs another float: every locale uses tabs.
+    /// Like `Plain`, except that a column with `1.234` needs another float: every locale uses tabs and `|`.
     PlainWithTabs,
 }
 
@@ -105,7 +105,7 @@ impl NumberFormat {
         match decimal_separator {
             Some(separator) => Self::Explicit(separator),
             None if delimiter == b';' => Self::PlainWithSemicolons,
-            None if delimiter == b'\t' => Self::PlainWithTabs,
+            None if matches!(delimiter, b'\t' | b'|') => Self::PlainWithTabs,
             None => Self::Plain,
         }
     }

@@ -59,6 +59,19 @@ impl Record {
         self.cells.get(index).map_or("", |cell| &self.text[cell.range.clone()])
     }
 
+    /// Returns whether the cell at `index` spans lines, of which the first and the last would each be a record of
+    /// the same width if its quotes were content.
+    pub fn may_enclose_records(&self, index: usize, delimiter: u8) -> bool {
+        let count_delimiters = |line: &str| line.bytes().filter(|byte| *byte == delimiter).count();
+        let mut lines = self.get_untrimmed_cell(index).split(['\r', '\n']);
+        let (Some(first_line), Some(last_line)) = (lines.next(), lines.next_back()) else {
+            return false;
+        };
+        self.cells.len() > 1
+            && count_delimiters(first_line) == self.cells.len() - 1 - index
+            && count_delimiters(last_line) == index
+    }
+
     /// Returns the index of a cell that has text after its closing quote.
     pub fn find_malformed_cell(&self) -> Option<usize> {
         self.cells.iter().position(|cell| cell.quoting == Quoting::Malformed)

@@ -38,6 +38,8 @@ struct Column {
     is_key: bool,
     profile: ColumnProfile,
     trimmed_cells: NoticeCounter,
+    /// The quoted cells that may be several records between two stray quotes.
+    enclosing_cells: NoticeCounter,
 }
 
 impl CsvSchema {
@@ -51,7 +53,7 @@ impl CsvSchema {
         let mut skipped_header_count = 0;
         while let Some(record) = records.read_record()? {
             for column in &mut columns {
-                column.add_record(&record);
+                column.add_record(&record, records.delimiter);
             }
             if skipped_header_count < records.skipped_headers.get_count() {
                 skipped_header_count = records.skipped_headers.get_count();
@@ -65,7 +67,13 @@ impl CsvSchema {
         notices.extend(records.skipped_headers.0);
         notices.extend(records.possible_headers.0);
         let mut fields = Vec::new();
-        for Column { index, is_key, profile, trimmed_cells } in columns {
+        for Column { index, is_key, profile, trimmed_cells, enclosing_cells } in columns {
+            // Prose has commas and semicolons, and quotes protect them in most files that they delimit.
+            if matches!(records.delimiter, b',' | b';') || profile.explicit_type.is_some() {
+                notices.extend(enclosing_cells.0);
+            } else {
+                enclosing_cells.reject_occurrences()?;
+            }
             let name = profile.name.clone();
             let (column_type, notice) =
                 if is_key { (ColumnType::String, None) } else { profile.infer_type()? };
@@ -92,7 +100,16 @@ impl CsvSchema {
 }
 
 impl Column {
-    fn add_record(&mut self, record: &Record) {
+    fn add_record(&mut self, record: &Record, delimiter: u8) {
+        if record.is_quoted(self.index) && record.may_enclose_records(self.index, delimiter) {
+            self.enclosing_cells.add_occurrence(record.line, || {
+                let name = &self.profile.name;
+                format!(
+                    "the quotes in column {name:?} enclose lines that look like records; if they are content, \
+                     quote each such cell and double the quotes inside it, and else pass --type '{name}=string'"
+                )
+            });
+        }
         let untrimmed_cell = record.get_untrimmed_cell(self.index);
         let cell = untrimmed_cell.trim();
         if !self.is_key && !cell.is_empty() {
@@ -128,6 +145,7 @@ fn create_columns<R>(
             is_key: index == records.key_index || Some(index) == records.sort_key_index,
             profile: ColumnProfile::new(name, format),
             trimmed_cells: NoticeCounter::default(),
+            enclosing_cells: NoticeCounter::default(),
         });
     }
     for (name, column_type) in &options.column_types {

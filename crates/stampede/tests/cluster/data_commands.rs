@@ -1,5 +1,6 @@
 //! The subcommands that read, write and import rows.
 
+mod import_holds;
 mod import_modes;
 mod read_levels;
 

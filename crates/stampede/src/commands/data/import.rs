@@ -3,8 +3,10 @@
 mod deferred_rows;
 mod key_expiry;
 mod pipe_copy;
+mod stored_expiry;
 mod write_mode;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::PathBuf;
@@ -15,7 +17,7 @@ use anyhow::{Context, anyhow, bail};
 use clap::{Args, ValueEnum};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
-use stampede_client::{Client, Error, ErrorCode, Loader, Transaction};
+use stampede_client::{Client, Error, ErrorCode, Loader, PartitionId, Transaction};
 use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
     JsonLinesReader, KeyCounter, KeyCounts, Repetition, RowReader, decode_text,
@@ -27,10 +29,11 @@ use tokio::task::{block_in_place, spawn_blocking};
 use self::deferred_rows::DeferredRows;
 use self::key_expiry::KeyExpiry;
 use self::pipe_copy::PipeCopy;
+use self::stored_expiry::check_no_row_expires;
 use self::write_mode::{WriteMode, check_no_field_is_removed};
 use super::open_input;
 use crate::cluster_arguments::ClusterArguments;
-use crate::exit::UsageError;
+use crate::exit::{PartialWrite, UsageError};
 use crate::json_error::JsonErrorForm;
 use crate::output::{create_progress_bar, print_json, print_line};
 
@@ -119,7 +122,9 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
             }
             None => Some(arguments.cluster.connect().await?),
         };
-        counts = check_rows(&source, comparison_client).await.context("no row was written")?;
+        counts = check_rows(&source, arguments.table.as_deref().zip(comparison_client))
+            .await
+            .context("no row was written")?;
     }
     if let Some(client) = client {
         let is_checked = source.length.is_some();
@@ -128,7 +133,10 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
         let loaded =
             load_rows(source, mode, key_counter, !arguments.keep_keys, &client, &mut loader).await;
         let loaded_counts = loaded.with_context(|| {
-            format!("stopped after writing at least {} records", loader.get_committed_count())
+            PartialWrite(format!(
+                "stopped after writing at least {} records",
+                loader.get_committed_count()
+            ))
         })?;
         if !is_checked {
             counts = loaded_counts;
@@ -137,17 +145,23 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
     print_counts(arguments, mode, counts)
 }
 
-/// Parses every record. With a `client`, fails if one lacks a field of its stored row.
-async fn check_rows(source: &RowSource, client: Option<Client>) -> anyhow::Result<KeyCounts> {
+/// Parses every record. With a table and a client, fails if one lacks a field of its stored row, or that expires.
+async fn check_rows(
+    source: &RowSource,
+    comparison: Option<(&str, Client)>,
+) -> anyhow::Result<KeyCounts> {
     let bar = create_progress_bar("checking", source.length);
     let key_counter = Some(KeyCounter::default());
-    let Some(client) = client else {
+    let Some((table, client)) = comparison else {
         return block_in_place(|| source.read_rows(&bar, key_counter, |_| true));
     };
-    let mut loader = Loader::new_dry_run(client, check_no_field_is_removed).await?;
+    let mut loader = Loader::new_dry_run(client.clone(), check_no_field_is_removed).await?;
+    let (partition_count, mut partitions) = (client.get_partition_count().await?, BTreeSet::new());
     let (mut chunk, mut comparison) = (Transaction::new(), Ok(()));
     let counts = block_in_place(|| {
         source.read_rows(&bar, key_counter, |put| {
+            partitions
+                .extend(put.iterate().map(|put| PartitionId::from_key(put.key, partition_count)));
             chunk.append(put);
             if chunk.as_bytes().len() >= CHUNK_BYTES {
                 comparison = Handle::current().block_on(loader.add(&chunk));
@@ -159,6 +173,7 @@ async fn check_rows(source: &RowSource, client: Option<Client>) -> anyhow::Resul
     comparison?;
     loader.add(&chunk).await?;
     loader.finish().await?;
+    check_no_row_expires(&client, source, table, &Vec::from_iter(partitions)).await?;
     Ok(counts)
 }
 
@@ -184,7 +199,7 @@ fn print_counts(arguments: &Arguments, mode: WriteMode, counts: KeyCounts) -> an
     print_line(format!("{verb} {} rows", HumanCount(row_count)))
 }
 
-/// If a line is invalid, every row before it is written, except those with `on_expire`.
+/// If a line is invalid, every row before it is written.
 async fn load_rows(
     source: RowSource,
     mode: WriteMode,
@@ -200,7 +215,7 @@ async fn load_rows(
     let start_expiry =
         || KeyExpiry::start(client, is_export.get() == Some(&true), modification_time);
     let parser = spawn_blocking(move || {
-        let (mut chunk, mut deferred_rows) = (Transaction::new(), DeferredRows::default());
+        let (mut chunk, mut deferred_rows) = (Transaction::new(), DeferredRows::new(mode));
         let result = source.read_rows(&parser_bar, key_counter, |put| {
             put.iterate().for_each(|operation| deferred_rows.route_put(&operation, &mut chunk));
             chunk.as_bytes().len() < CHUNK_BYTES
@@ -219,11 +234,11 @@ async fn load_rows(
     }
     let (result, deferred_rows, source) = parser.await?;
     loader.finish().await?;
-    if result.is_ok() && !deferred_rows.is_empty() {
+    if !deferred_rows.is_empty() {
         if expires_keys && expiry.is_none() {
             expiry = Some(start_expiry().await?);
         }
-        deferred_rows.write_rows(source, mode, loader).await?;
+        deferred_rows.write_rows(source, loader).await?;
     }
     let end_time = Instant::now();
     loader.finish().await?;

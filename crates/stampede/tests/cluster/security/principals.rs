@@ -223,3 +223,24 @@ async fn status_hides_keys_and_a_changed_file_applies_to_open_connections() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn import_that_is_denied_keeps_the_stored_holds() {
+    let mut cluster = start_cluster().await;
+    let directory = cluster.get_options().get_credentials_directory();
+    let token = get_token(&cluster, "importer");
+    let importer = format!("[importer]\ntokens = ['{token}']\ntables.holds = ['read', 'write']\n");
+    fs::write(directory.join(PRINCIPALS_FILE), importer).unwrap();
+    reload_servers(&mut cluster, "credentials reloaded").await;
+    let update = json!({"op": "update", "table": "stock", "key": "boots", "add": {"available": 1}});
+    let hold = json!({"table": "holds", "key": "boots", "row": {}, "ttl_ms": 600_000, "on_expire": [update]});
+    let path = directory.join("holds.jsonl");
+    fs::write(&path, hold.to_string()).unwrap();
+    let import = ["import", path.to_str().unwrap(), "--keep-keys"];
+    run_as(&cluster, "admin", &import).await.unwrap();
+    wait_until("the import is denied", async || {
+        run_as(&cluster, "importer", &import).await.unwrap_err().contains("permission_denied")
+    })
+    .await;
+    assert_eq!(run_as(&cluster, "admin", &["get", "holds", "boots"]).await.unwrap(), "{}\n");
+}

@@ -1,6 +1,8 @@
 //! What an import does to the rows that exist.
 
-use stampede_client::{Error, ErrorCode, Operation, RowRef, Transaction};
+use stampede_client::{
+    Error, ErrorCode, OnExpire, Operation, OperationBuilder, RowRef, Transaction,
+};
 use stampede_protocol::quote_bytes;
 
 /// The most field names that an error lists.
@@ -25,18 +27,45 @@ impl WriteMode {
             return puts.clone();
         }
         let mut updates = Transaction::with_capacity(puts.as_bytes().len());
-        for put in puts.iterate() {
-            let mut update =
-                updates.update((&*String::from_utf8_lossy(put.table), put.key, put.sort_key));
-            if let Some(ttl_ms) = put.ttl_ms {
-                update.set_ttl_ms(ttl_ms);
-            }
-            for (name, value) in put.get_row().unwrap_or_default().iterate() {
-                update.set(name, value);
-            }
-        }
+        puts.iterate().for_each(|put| self.append_write(&put, put.ttl_ms, &mut updates));
         updates
     }
+
+    /// Appends the operation that writes the row of `put` with the lifetime `ttl_ms`.
+    pub fn append_write(self, put: &Operation, ttl_ms: Option<u64>, writes: &mut Transaction) {
+        let (table, row) = (String::from_utf8_lossy(put.table), put.get_row().unwrap_or_default());
+        let key = (&*table, put.key, put.sort_key);
+        if self == Self::Replace {
+            return set_expiry(&mut writes.put(key, row), put, ttl_ms);
+        }
+        let mut update = writes.update(key);
+        set_expiry(&mut update, put, ttl_ms);
+        for (name, value) in row.iterate() {
+            update.set(name, value);
+        }
+    }
+}
+
+fn set_expiry<const IS_UPDATE: bool>(
+    write: &mut OperationBuilder<IS_UPDATE>,
+    put: &Operation,
+    ttl_ms: Option<u64>,
+) {
+    if let Some(ttl_ms) = ttl_ms {
+        write.set_ttl_ms(ttl_ms);
+    }
+    if let Some(on_expire) = put.get_on_expire() {
+        write.set_on_expire(&OnExpire::from_bytes(on_expire));
+    }
+}
+
+/// Names the row of `put` within its table.
+pub fn describe_address(put: &Operation) -> String {
+    let mut address = format!("key {}", quote_bytes(put.key));
+    if !put.sort_key.is_empty() {
+        address += &format!(" and sort key {}", quote_bytes(put.sort_key));
+    }
+    address
 }
 
 /// Fails if `stored_row` has a field that the row of `put` lacks.
@@ -54,10 +83,7 @@ pub fn check_no_field_is_removed(put: &Operation, stored_row: RowRef) -> Result<
         return Ok(());
     }
     names.extend(removed_names.next().map(|_| "...".to_owned()));
-    let mut address = format!("key {}", quote_bytes(put.key));
-    if !put.sort_key.is_empty() {
-        address += &format!(" and sort key {}", quote_bytes(put.sort_key));
-    }
+    let address = describe_address(put);
     let message = format!(
         "the import would remove fields: the stored row with {address} has {}, for which its record \
          has no value; pass --merge to keep such fields, or --replace to remove them",

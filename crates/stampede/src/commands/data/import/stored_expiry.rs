@@ -1,0 +1,50 @@
+//! Refuses a CSV import that would keep the expiry time of a stored row.
+//!
+//! Only a table scan returns lifetimes, so this scans the table in the partitions that the file writes.
+
+use std::collections::BTreeSet;
+
+use indicatif::ProgressBar;
+use stampede_client::{Client, Error, ErrorCode, PartitionId, ScanPace, TableQuery};
+use tokio::task::block_in_place;
+
+use super::RowSource;
+use super::write_mode::describe_address;
+
+/// Fails if a record of `source`, whose rows are in `partitions` of `table`, has a stored row that expires.
+pub async fn check_no_row_expires(
+    client: &Client,
+    source: &RowSource,
+    table: &str,
+    partitions: &[PartitionId],
+) -> anyhow::Result<()> {
+    let mut scan =
+        client.scan_partitions(TableQuery::new(table, &[])?, ScanPace::default(), partitions);
+    let mut expiring_rows = BTreeSet::new();
+    while let Some(rows) = scan.read_rows().await? {
+        let rows = rows.into_iter().filter(|row| row.ttl_ms.is_some());
+        expiring_rows.extend(rows.map(|row| (row.key, row.sort_key)));
+    }
+    if let skipped_count @ 1.. = scan.get_skipped_count() {
+        let message = format!("cannot read the stored rows of {skipped_count} partitions");
+        return Err(Error::new(ErrorCode::Unavailable, message).into());
+    } else if expiring_rows.is_empty() {
+        return Ok(());
+    }
+    let mut address = None;
+    block_in_place(|| {
+        source.read_rows(&ProgressBar::hidden(), None, |record| {
+            let mut puts = record.iterate();
+            let put =
+                puts.find(|put| expiring_rows.contains(&(put.key.to_vec(), put.sort_key.to_vec())));
+            address = put.map(|put| describe_address(&put));
+            address.is_none()
+        })
+    })?;
+    let Some(address) = address else { return Ok(()) };
+    let message = format!(
+        "the stored row with {address} has an expiry time; pass --merge to keep such times, or --replace to \
+         make the rows permanent"
+    );
+    Err(Error::new(ErrorCode::InvalidRequest, message).into())
+}

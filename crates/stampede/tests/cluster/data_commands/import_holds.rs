@@ -1,0 +1,82 @@
+//! What `import` does to rows with a lifetime or with `on_expire`.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use stampede_client::{Row, Transaction};
+
+use super::{run_line, run_with_input};
+use crate::harness::{TestCluster, wait_until};
+
+/// Returns the line of a row with the key `lamp`, whose expiry adds one unit to the row `target`.
+fn create_hold(table: &str, row: Value, ttl_ms: u64, target: &str) -> String {
+    let update = json!({"op": "update", "table": target, "key": "lamp", "add": {"available": 1}});
+    let line =
+        json!({"table": table, "key": "lamp", "row": row, "ttl_ms": ttl_ms, "on_expire": [update]});
+    format!("{line}\n")
+}
+
+async fn read_row(cluster: &TestCluster, table: &str) -> Value {
+    run_line(cluster, &format!("get {table} lamp")).await.into_json()
+}
+
+async fn wait_for_expiry(cluster: &TestCluster, table: &str) {
+    wait_until("the row expires", async || read_row(cluster, table).await.is_null()).await;
+}
+
+#[tokio::test]
+async fn merge_keeps_the_other_fields_of_a_hold() {
+    let cluster = TestCluster::start().await;
+    run_line(&cluster, r#"put holds lamp {"shopper":"ada"}"#).await.into_stdout();
+    let lines = create_hold("holds", json!({"units": 2}), 600_000, "stock")
+        + r#"{"table": "holds", "key": "lamp", "row": {"note": "gift"}}"#;
+    run_with_input(&cluster, "import - --merge", &lines).await.into_stdout();
+    let hold = run_line(&cluster, "scan-table holds").await.into_json();
+    assert_eq!(hold["row"], json!({"note": "gift", "shopper": "ada", "units": 2}));
+    assert!(
+        hold["ttl_ms"].as_u64().unwrap() <= 600_000 && hold["on_expire"][0]["table"] == "stock"
+    );
+}
+
+#[tokio::test]
+async fn hold_returns_its_unit_to_a_row_that_has_on_expire_itself() {
+    let cluster = TestCluster::start().await;
+    let mut lines = create_hold("holds", json!({}), 1, "stock");
+    // These sort between the two, so the hold expires long before the batch of the stock row is written.
+    for index in 0..60 {
+        let row = json!({"padding": "x".repeat(100_000)});
+        lines += &create_hold(&format!("pad{index:02}"), row, 600_000, "warehouse");
+    }
+    lines += &create_hold("stock", json!({"available": 9}), 600_000, "warehouse");
+    run_with_input(&cluster, "import -", &lines).await.into_stdout();
+    wait_for_expiry(&cluster, "holds").await;
+    let stock = run_line(&cluster, "scan-table stock").await.into_json();
+    assert_eq!(stock["row"], json!({"available": 10}));
+    assert!(stock["ttl_ms"].as_u64().unwrap() <= 600_000 && stock["on_expire"].is_array());
+}
+
+#[tokio::test]
+async fn holds_before_a_bad_line_of_a_pipe_are_written() {
+    let cluster = TestCluster::start().await;
+    let stock = r#"{"table": "stock", "key": "lamp", "row": {"available": 9}}"#;
+    let lines =
+        format!("{}{stock}\n{{\"table\": \"ord", create_hold("holds", json!({}), 1, "stock"));
+    run_with_input(&cluster, "import -", &lines).await.assert_failure(2, "line 3");
+    wait_for_expiry(&cluster, "holds").await;
+    assert_eq!(read_row(&cluster, "stock").await, json!({"available": 10}));
+}
+
+#[tokio::test]
+async fn csv_that_would_keep_an_expiry_time_is_refused_before_any_write() {
+    let cluster = TestCluster::start().await;
+    let (mut put, row) = (Transaction::new(), Row::new().with("price", 20));
+    put.put(("prices", "lamp"), &row).set_ttl(Duration::from_secs(600));
+    cluster.connect().await.execute(&put).await.unwrap();
+    let csv = "key,price\nboots,5\nlamp,25\n";
+    let result = run_with_input(&cluster, "import - --table prices", csv).await;
+    result.assert_failure(2, r#"key "lamp" has an expiry time"#);
+    assert_eq!(run_line(&cluster, "get prices boots").await.into_json(), json!(null));
+    let other_records = String::from_iter((0..100).map(|index| format!("sku-{index},5\n")));
+    let csv = format!("key,price\n{other_records}");
+    run_with_input(&cluster, "import - --table prices", &csv).await.into_stdout();
+}

@@ -1,0 +1,11 @@
+# With `--type`, a stock of `25.000` was stored as 25
+
+**Found by** a model tester of imports, with a tab-separated file from a spreadsheet with a decimal comma.
+
+**Cause.** An explicit type ended the inference before its check for points that may separate digit groups. Files with `|` had no such check.
+
+**Fix.** The check applies to the types `integer` and `float` too, and to `|`. A cell of the type `json` is also refused if it has a placeholder, as a JSON line is.
+
+**Cost.** A file with `|` whose floats all have three decimals needs `--decimal-separator`.
+
+**Tests.** `explicit_type_does_not_resolve_an_ambiguous_point`, `json_cell_takes_no_placeholder`.
