@@ -14,6 +14,7 @@ Python and Java cancel before the application's next statement runs: a task is d
 | Option | Result |
 |---|---|
 | Cancel by the token of the request | Tokens are reused, and an interactive call has a new one for each step. Not built |
+| In Python, cancel where the task gets its `CancelledError` | That is one iteration of the loop late, and a model tester saw 10% of the directly following writes overwritten. The awaited future now forwards `cancel` |
 | Keep a set of all cancelled calls in the machine | Nothing tells the machine when a call is over. It keeps them for one turn, and each later request of the call repeats the cancellation |
 
 **Cost.** One allocation for each call, and one pass over the request table for each batch of cancellations. The next write of the same rows waits for a status query, as after a timeout.
@@ -21,4 +22,4 @@ Python and Java cancel before the application's next statement runs: a task is d
 **Limit.** Python's, Java's and Rust's own cancellations discard the result, so only a key of the caller can settle such a call.
 
 **Tests.** `cancelled_write_has_its_id_and_cannot_overwrite_a_later_write` and `random_cancellations_hide_no_commit_and_overwrite_no_write_through_faults` in the simulator,
-and `test_cancelled_write_cannot_follow_a_later_write` in all five languages.
+and `test_cancelled_write_cannot_follow_a_later_write` in all five languages, and `test_write_that_directly_follows_a_cancellation_is_not_overwritten`.

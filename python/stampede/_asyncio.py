@@ -56,19 +56,27 @@ _dispatchers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] 
 )
 
 
+class _RequestFuture(asyncio.Future[T]):
+    """Cancels its request within `Task.cancel`, because the task may wake after a later write."""
+
+    request: "_native.Request[T]"
+
+    def cancel(self, msg: object = None) -> bool:
+        if not self.done():
+            self.request.abort_task()
+        return super().cancel(msg)
+
+
 async def _run_request(request: "_native.Request[T]") -> T:
     loop = asyncio.get_running_loop()
     dispatcher = _dispatchers.get(loop) or _dispatchers.setdefault(loop, _Dispatcher(loop))
     request_id = next(dispatcher.request_ids)
-    future: asyncio.Future[T] = loop.create_future()
+    future: _RequestFuture[T] = _RequestFuture(loop=loop)
+    future.request = request
     dispatcher.futures[request_id] = future
     try:
         dispatcher.queue.start(request, request_id)
         return await future
-    except asyncio.CancelledError:
-        # Otherwise the resends of a call would go on, and a commit would wait for a read.
-        request.abort_task()
-        raise
     finally:
         dispatcher.futures.pop(request_id, None)
 

@@ -49,3 +49,17 @@ def test_cancelled_request_is_settled_by_its_id(cluster, table):
             return status.status, await client.get(table, "k")
 
     assert asyncio.run(cancel_and_settle()) in [("committed", {}), ("aborted", None)]
+
+
+def test_write_that_directly_follows_a_cancellation_is_not_overwritten(cluster, table):
+    async def overwrite_drafts():
+        async with stampede.AsyncClient(cluster, timeout=30) as client:
+            for index in range(300):
+                draft = Transaction().put(table, f"other-{index}", row={})
+                task = asyncio.create_task(client.execute(draft.put(table, str(index), row={})))
+                await asyncio.sleep(0)
+                task.cancel()
+                await client.execute(Transaction().put(table, str(index), row={"is_final": True}))
+            return [await client.get(table, str(index)) for index in range(300)]
+
+    assert asyncio.run(overwrite_drafts()) == 300 * [{"is_final": True}]
