@@ -51,6 +51,30 @@ pub enum StandbyRequest<'a> {
     RemoveFence,
     /// Stores the connection string of a standby's source. It needs [`ClusterVersion::SECOND`].
     SetSourceAddresses(&'a str),
+    /// A part of an encoded request that exceeds a frame. The primary keeps the parts in memory, and handles the
+    /// request with the last one.
+    Fragment(#[serde(borrow)] RequestFragment<'a>),
+    /// Frees memory: applies `common_cut`, and drops the records above it if a new image is smaller.
+    DiscardBacklog {
+        /// See [`Claim::session`]. It stages nothing afterward.
+        session: u64,
+        /// The highest cut that every partition has staged.
+        common_cut: Option<CommitTimestamp>,
+    },
+}
+
+/// See [`StandbyRequest::Fragment`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RequestFragment<'a> {
+    /// A random number that all parts of one request share.
+    pub request_id: u64,
+    /// The size of the earlier parts.
+    pub offset: u64,
+    /// Whether the request is complete.
+    pub is_last: bool,
+    /// The content.
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
 }
 
 /// Names the process that fills a standby.

@@ -1,4 +1,4 @@
-//! The one entry that a request to a standby logs.
+//! The one entry with which a request to a standby takes effect.
 
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
@@ -14,6 +14,8 @@ const WORK_FACTOR: usize = 4;
 pub struct ImportEntry {
     /// Concatenated [`VersionedMutation`]s.
     pub records: Vec<u8>,
+    /// The records of entries that precede it, and that have no effect without it.
+    earlier_entries: Vec<Vec<u8>>,
     index: LogIndex,
     deleted_bytes: usize,
     is_incomplete: bool,
@@ -22,7 +24,13 @@ pub struct ImportEntry {
 impl ImportEntry {
     /// Creates an empty entry that will have `index`.
     pub fn new(index: LogIndex) -> Self {
-        Self { records: Vec::new(), index, deleted_bytes: 0, is_incomplete: false }
+        Self {
+            records: Vec::new(),
+            earlier_entries: Vec::new(),
+            index,
+            deleted_bytes: 0,
+            is_incomplete: false,
+        }
     }
 
     /// Returns whether the entry has no records and leaves no work.
@@ -38,6 +46,12 @@ impl ImportEntry {
     /// Records that the request leaves work for a further entry.
     pub fn mark_incomplete(&mut self) {
         self.is_incomplete = true;
+    }
+
+    /// Moves the records so far to an earlier entry, which may commit without this one.
+    pub(crate) fn split_entry(&mut self) {
+        self.earlier_entries.push(std::mem::take(&mut self.records));
+        self.index += 1;
     }
 
     /// Adds the metadata record `key` with `value`.
@@ -71,11 +85,14 @@ impl ImportEntry {
 
     /// Logs the records, and returns the work to charge to the budget of the turn. No other entry may be open.
     pub fn write_to_log(self, primary: &mut PrimaryHandle) -> usize {
-        if self.records.is_empty() {
-            return 0;
+        let mut work = self.deleted_bytes;
+        for records in self.earlier_entries.into_iter().chain([self.records]) {
+            if !records.is_empty() {
+                primary.open_entry().write_import(&records);
+                primary.finish_entry();
+                work += WORK_FACTOR * records.len();
+            }
         }
-        primary.open_entry().write_import(&self.records);
-        primary.finish_entry();
-        WORK_FACTOR * self.records.len() + self.deleted_bytes
+        work
     }
 }

@@ -14,7 +14,7 @@ use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{RESTORE_TIME_GROUP, VERSION_CLOCK_GROUP};
-use stampede_protocol::standby::{SOURCE_ADDRESSES_GROUP, StandbyState};
+use stampede_protocol::standby::{SOURCE_ADDRESSES_GROUP, StandbyPhase, StandbyState};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_replication::{DATA_LOSS_GROUP, RECOVERY_GROUP, RESTORE_GROUP};
 use stampede_snapshot::{Snapshot, SnapshotError, find_cut_offset};
@@ -23,8 +23,10 @@ use stampede_store::{Key, Record};
 
 use crate::create_invalid_error;
 use crate::entry::{ImportEntry, STEP_BYTES};
-use crate::staging::{CHUNK_GROUP, read_entries};
+use crate::staging::{CHUNK_GROUP, has_chunks_after, read_entries, replace_records};
 
+/// A step ends with the record that takes its entry past this size. A commit of a few bytes can add as much again.
+const MAX_IMPORT_BYTES: usize = 16 << 20;
 /// The source's pending intents. The sort key and the version of each is its index.
 const SOURCE_INTENT_GROUP: &[u8] = b"standby intents";
 /// The source's records of [`LOCAL_GROUPS`]. The sort key of each is its group.
@@ -66,15 +68,20 @@ pub fn apply_prefix(
     }
     let records = read_entries(state, segment.offsets.start..segment.cut_offset, STEP_BYTES);
     let prefix_bytes = find_cut_offset(&records, cut).unwrap_or(records.len());
-    segment.offsets.start += prefix_bytes as u64;
-    if prefix_bytes >= STEP_BYTES {
+    let imported_bytes = import_records(state, &records[..prefix_bytes], entry)
+        .ok_or_else(|| create_invalid_error(SnapshotError::Invalid(Space::Intents)))?;
+    segment.offsets.start += imported_bytes as u64;
+    if prefix_bytes >= STEP_BYTES || imported_bytes < prefix_bytes {
         entry.mark_incomplete();
     }
-    import_records(state, &records[..prefix_bytes], entry)
-        .ok_or_else(|| create_invalid_error(SnapshotError::Invalid(Space::Intents)))
+    Ok(())
 }
 
-/// Applies the late commits of `cut`, whose prefix is applied, and drops all other intents and staged records.
+/// Takes one step to apply the late commits of `cut`, whose prefix is applied, and to drop all other intents and
+/// staged records.
+///
+/// The changes can exceed any entry. So they replace the intents and the staged records, [`apply_prefix`] applies
+/// them, and the next call finds nothing left to settle.
 pub fn settle_cut(
     partition: PartitionId,
     state: &PartitionState,
@@ -84,18 +91,32 @@ pub fn settle_cut(
 ) -> Result<(), Error> {
     standby.segments.truncate(1);
     let segment = &mut standby.segments[0];
+    if has_chunks_after(state, segment.offsets.end) {
+        // They stem from a later segment or an interrupted call, and the caller deletes them.
+        entry.mark_incomplete();
+        return Ok(());
+    }
     let suffix = read_entries(state, segment.offsets.start..segment.cut_offset, usize::MAX);
     (segment.offsets.start, segment.cuts) = (segment.offsets.end, Some(cut..=cut));
 
     let range = (Bound::Unbounded, Bound::Unbounded);
     let intents =
         Vec::from_iter(state.get_store(Space::Metadata).scan(SOURCE_INTENT_GROUP, range, false));
-    intents.iter().for_each(|intent| entry.add_mutation(Space::Metadata, intent.key, None));
+    let mut changes = Vec::new();
     let mut snapshot =
         Snapshot::new(partition, standby.max_source_index + 1, standby.claim.reader_id);
     (snapshot.load_excerpt(state, &intents, get_source_data_loss_index(state)))
-        .and_then(|()| snapshot.settle_excerpt(state, &suffix, cut, &mut entry.records))
-        .map_err(create_invalid_error)
+        .and_then(|()| snapshot.settle_excerpt(state, &suffix, cut, &mut changes))
+        .map_err(create_invalid_error)?;
+    if intents.is_empty() {
+        entry.records.extend(changes);
+        standby.phase = StandbyPhase::Settled;
+    } else {
+        replace_records(segment, &changes, entry);
+        intents.iter().for_each(|intent| entry.add_mutation(Space::Metadata, intent.key, None));
+        entry.mark_incomplete();
+    }
+    Ok(())
 }
 
 /// Returns the source's metadata record of `group`, which is one of [`LOCAL_GROUPS`].
@@ -127,14 +148,24 @@ fn iterate_imported_records(state: &PartitionState) -> impl Iterator<Item = (Spa
     })
 }
 
-/// Adds the effects of the source's `records` to `entry`. Returns `None` if one refers to an unknown intent.
-fn import_records(state: &PartitionState, records: &[u8], entry: &mut ImportEntry) -> Option<()> {
+/// Adds the effects of the first of the source's `records` to `entry`, and returns their size. Returns `None` if
+/// one refers to an unknown intent.
+fn import_records(
+    state: &PartitionState,
+    records: &[u8],
+    entry: &mut ImportEntry,
+) -> Option<usize> {
     // Most intents end within `records`, and are never stored.
     let (mut new_intents, mut access_bytes) = (BTreeMap::new(), Vec::new());
-    for record in VersionedMutation::iterate(records) {
-        let record @ VersionedMutation { version, mutation } = record.ok()?;
+    let (mut remainder, mut intent_bytes) = (records, 0);
+    while !remainder.is_empty() && entry.records.len() + intent_bytes < MAX_IMPORT_BYTES {
+        let record @ VersionedMutation { version, mutation } =
+            VersionedMutation::read(&mut remainder).ok()?;
         match LogRecord::from_image(mutation)? {
-            LogRecord::Intent(payload) => _ = new_intents.insert(version, payload),
+            LogRecord::Intent(payload) => {
+                intent_bytes += payload.len();
+                new_intents.insert(version, payload);
+            }
             resolution @ (LogRecord::Commit(distance) | LogRecord::Abort(distance)) => {
                 let index = version.checked_sub(distance)?;
                 let payload = new_intents.remove(&index).or_else(|| {
@@ -168,5 +199,5 @@ fn import_records(state: &PartitionState, records: &[u8], entry: &mut ImportEntr
         let mutation = Mutation { space, group, sort_key, value: Some(payload) };
         VersionedMutation { version, mutation }.write(&mut entry.records);
     }
-    Some(())
+    Some(records.len() - remainder.len())
 }

@@ -11,7 +11,7 @@ use stampede_protocol::standby::{CaptureProgress, Segment, Stage, StandbyState};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_replication::MAX_FIRST_INDEX;
 use stampede_snapshot::decode_log_record;
-use stampede_state::PartitionState;
+use stampede_state::{LogRecord, PartitionState};
 use stampede_store::{Key, Record};
 
 use crate::create_invalid_error;
@@ -31,7 +31,7 @@ pub fn append_part(
             .map_err(create_invalid_error)?;
     }
     let offset = standby.segments.last().map_or(0, |segment| segment.offsets.end);
-    if iterate_chunks(state, offset).next().is_some() {
+    if has_chunks_after(state, offset) {
         return Err(create_invalid_error("the claim of the standby partition is incomplete"));
     }
     if stage.starts_image {
@@ -48,11 +48,75 @@ pub fn append_part(
     if !stage.records.is_empty() {
         let segment = (standby.segments.last_mut())
             .ok_or_else(|| create_invalid_error("the records of a standby start with an image"))?;
-        segment.offsets.end += stage.records.len() as u64;
-        let sort_key = &segment.offsets.end.to_be_bytes();
-        entry.put_metadata(Key { group: CHUNK_GROUP, sort_key }, stage.records);
+        append_chunk(segment, stage.records, entry);
     }
     stage.progress.map_or(Ok(()), |progress| record_progress(standby, progress))
+}
+
+fn append_chunk(segment: &mut Segment, records: &[u8], entry: &mut ImportEntry) {
+    segment.offsets.end += records.len() as u64;
+    let sort_key = &segment.offsets.end.to_be_bytes();
+    entry.put_metadata(Key { group: CHUNK_GROUP, sort_key }, records);
+}
+
+/// Makes `records` the only ones of `segment`, after which no chunk may be stored. Each chunk gets an entry of
+/// its own, before `entry`.
+pub(crate) fn replace_records(segment: &mut Segment, mut records: &[u8], entry: &mut ImportEntry) {
+    segment.offsets.start = segment.offsets.end;
+    while !records.is_empty() {
+        let mut remainder = records;
+        while !remainder.is_empty() && records.len() - remainder.len() < STEP_BYTES {
+            VersionedMutation::read(&mut remainder).expect("a settlement yields whole records");
+        }
+        append_chunk(segment, &records[..records.len() - remainder.len()], entry);
+        entry.split_entry();
+        records = remainder;
+    }
+    (segment.progress_offset, segment.cut_offset) = (segment.offsets.end, segment.offsets.end);
+}
+
+/// Returns whether a chunk ends after `offset`.
+pub(crate) fn has_chunks_after(state: &PartitionState, offset: u64) -> bool {
+    iterate_chunks(state, offset).next().is_some()
+}
+
+/// Gives up the records that `common_cut` does not need, if they exceed the rest of the partition, and so a new
+/// image. The prefix of `common_cut` must be applied.
+pub fn discard_backlog(
+    state: &PartitionState,
+    standby: &mut StandbyState,
+    common_cut: Option<CommitTimestamp>,
+) {
+    let sizes = standby.segments.iter().map(|segment| segment.offsets.end - segment.offsets.start);
+    if 2 * sizes.sum::<u64>() <= state.get_byte_count() {
+        return;
+    }
+    standby.position = None;
+    standby.segments.truncate(usize::from(common_cut.is_some()));
+    if let Some((cut, segment)) = common_cut.zip(standby.segments.first_mut()) {
+        let end = find_late_commit_end(state, segment.offsets.start..segment.cut_offset, cut);
+        (segment.offsets.end, segment.progress_offset, segment.cut_offset) = (end, end, end);
+        segment.cuts = Some(cut..=cut);
+    }
+}
+
+/// Returns the end of the chunks in `offsets` that hold entries at or below `cut`, or else the start of `offsets`.
+fn find_late_commit_end(state: &PartitionState, offsets: Range<u64>, cut: CommitTimestamp) -> u64 {
+    let (mut late_end, mut late_version) = (offsets.start, None);
+    for (end, bytes) in iterate_records_by_chunk(state, offsets) {
+        for VersionedMutation { version, mutation } in VersionedMutation::iterate(bytes).flatten() {
+            if mutation.space == Space::Decisions
+                && let Some(LogRecord::Timestamp(timestamp)) = LogRecord::from_image(mutation)
+                && timestamp <= cut
+            {
+                late_version = Some(version);
+            }
+            if late_version == Some(version) {
+                late_end = end;
+            }
+        }
+    }
+    late_end
 }
 
 fn record_progress(standby: &mut StandbyState, progress: CaptureProgress) -> Result<(), Error> {
@@ -104,11 +168,7 @@ pub fn delete_unused_chunks(
 /// Returns the first records in `offsets`: those of whole entries, until they have `max_bytes`.
 pub fn read_entries(state: &PartitionState, offsets: Range<u64>, max_bytes: usize) -> Vec<u8> {
     let (mut records, mut last_version) = (Vec::new(), None);
-    for (end, chunk) in
-        iterate_chunks(state, offsets.start).take_while(|&(end, _)| end <= offsets.end)
-    {
-        let unread_bytes = chunk.value.len().min((end - offsets.start) as usize);
-        let bytes = &chunk.value[chunk.value.len() - unread_bytes..];
+    for (_, bytes) in iterate_records_by_chunk(state, offsets) {
         let mut remainder = bytes;
         while !remainder.is_empty() {
             let length = bytes.len() - remainder.len();
@@ -125,6 +185,18 @@ pub fn read_entries(state: &PartitionState, offsets: Range<u64>, max_bytes: usiz
         records.extend_from_slice(bytes);
     }
     records
+}
+
+/// Iterates over the records in `offsets`: those of each chunk, with the offset of its end.
+fn iterate_records_by_chunk(
+    state: &PartitionState,
+    offsets: Range<u64>,
+) -> impl Iterator<Item = (u64, &[u8])> {
+    let chunks = iterate_chunks(state, offsets.start);
+    chunks.take_while(move |&(end, _)| end <= offsets.end).map(move |(end, chunk)| {
+        let unread_bytes = chunk.value.len().min((end - offsets.start) as usize);
+        (end, &chunk.value[chunk.value.len() - unread_bytes..])
+    })
 }
 
 /// Iterates over the chunks that end after `offset`, each with the offset of its end.

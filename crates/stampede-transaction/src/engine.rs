@@ -240,6 +240,13 @@ impl Engine {
                 bulk_requests::hold_value(context, caller, ());
                 Ok(())
             }
+            // The floors of a standby are those of its source, and its promotion raises them.
+            TransactionRequest::RaiseKeyFloor(_)
+                if context.service.passive_role == Some(PassiveRole::Standby) =>
+            {
+                bulk_requests::hold_value(context, caller, true);
+                Ok(())
+            }
             TransactionRequest::RaiseKeyFloor(unix_ms) => {
                 keys::raise_floor(context, unix_ms);
                 context.finish_dated_entry();

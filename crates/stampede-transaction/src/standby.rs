@@ -2,6 +2,8 @@
 //!
 //! This module answers the requests that change a role. [`stampede_standby`] applies the source's records.
 
+mod fragments;
+
 use serde::Deserialize;
 use stampede_feed::iterate_current_cursors;
 use stampede_metadata::{ROLE_GROUP, read_metadata, to_key};
@@ -9,6 +11,7 @@ use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode, read_trailing_field};
 use stampede_protocol::id::{ClusterId, LogIndex};
+use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::recovery::RestoreMetadata;
 use stampede_protocol::standby::{
@@ -21,6 +24,7 @@ use stampede_standby::{ImportEntry, create_invalid_error, replay, staging};
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
+pub(crate) use self::fragments::PartialRequest;
 use crate::admission::check_standby_growth;
 use crate::bulk_requests::{check_capacity, hold_value};
 use crate::caller::Caller;
@@ -69,7 +73,8 @@ pub(crate) fn check_passive_request(
 ) -> Result<(), Error> {
     use TransactionRequest::*;
     match (request, role) {
-        (Standby(_) | GetUnixTime, _) | (ReadLog(_) | ReleaseLog(_), PassiveRole::Fenced) => Ok(()),
+        (Standby(_) | GetUnixTime | RaiseKeyFloor(_), _)
+        | (ReadLog(_) | ReleaseLog(_), PassiveRole::Fenced) => Ok(()),
         _ => Err(create_role_error(role)),
     }
 }
@@ -86,15 +91,35 @@ pub(crate) fn create_role_error(role: PassiveRole) -> Error {
     Error::new(ErrorCode::Unavailable, message)
 }
 
-/// Handles the encoded [`StandbyRequest`] in `bytes`. All of its changes are one entry, or none if it fails.
+/// Handles the encoded [`StandbyRequest`] in `bytes`.
 pub(crate) fn handle_request(
     context: &mut Context,
     caller: Caller,
     bytes: &[u8],
 ) -> Result<(), Error> {
-    let request = decode(bytes).map_err(|_| {
+    match decode_standby_request(bytes)? {
+        StandbyRequest::Fragment(fragment) => fragments::handle_fragment(context, caller, fragment),
+        request => {
+            if matches!(request, StandbyRequest::Claim(_) | StandbyRequest::Freeze) {
+                context.service.partial_request = None;
+            }
+            run_request(context, caller, request)
+        }
+    }
+}
+
+fn decode_standby_request(bytes: &[u8]) -> Result<StandbyRequest<'_>, Error> {
+    decode(bytes).map_err(|_| {
         create_invalid_error(format!("the standby request is malformed; {RELEASE_MISMATCH_HINT}"))
-    })?;
+    })
+}
+
+/// All changes of `request` take effect with one entry, or none if it fails.
+fn run_request(
+    context: &mut Context,
+    caller: Caller,
+    request: StandbyRequest,
+) -> Result<(), Error> {
     context.finish_entry();
     let old_record: RoleRecord =
         read_metadata(context.primary.get_state(), ROLE_GROUP).unwrap_or_default();
@@ -162,7 +187,9 @@ fn apply_request(
             staging::delete_unused_chunks(context.primary.get_state(), standby, entry);
         }
         (StandbyRequest::Release(session), Role::Standby(standby))
-            if session == standby.claim.session && standby.segments.is_empty() =>
+            if session == standby.claim.session
+                && standby.segments.is_empty()
+                && standby.applied_cut.is_none() =>
         {
             role = Role::Serving;
         }
@@ -172,6 +199,19 @@ fn apply_request(
                     == (standby.claim.session, standby.next_sequence) =>
         {
             stage_part(context, standby, &stage, entry)?;
+        }
+        (StandbyRequest::DiscardBacklog { session, common_cut }, Role::Standby(standby))
+            if standby.phase == StandbyPhase::Following && session == standby.claim.session =>
+        {
+            check_capacity(context)?;
+            let state = context.primary.get_state();
+            if let Some(cut) = common_cut {
+                replay::apply_prefix(state, standby, cut, entry)?;
+            }
+            if !entry.is_incomplete() {
+                staging::discard_backlog(state, standby, common_cut);
+            }
+            staging::delete_unused_chunks(state, standby, entry);
         }
         (StandbyRequest::Freeze, Role::Standby(standby)) => {
             standby.phase = standby.phase.max(StandbyPhase::Frozen);
@@ -185,7 +225,6 @@ fn apply_request(
             // The settlement reads the state, which lacks the records of `entry`.
             if standby.phase == StandbyPhase::Frozen && entry.is_empty() {
                 replay::settle_cut(context.service.partition, state, standby, cut, entry)?;
-                standby.phase = StandbyPhase::Settled;
             } else if standby.phase == StandbyPhase::Frozen {
                 entry.mark_incomplete();
             }
@@ -242,7 +281,10 @@ fn stage_part(
         check_standby_growth(context)?;
     }
     let state = context.primary.get_state();
-    if let Some(cut) = stage.common_cut {
+    if stage.records.len() > MAX_TRANSACTION_BYTES {
+        // A step of the replay can be as large, and the entry must fit a frame.
+        entry.mark_incomplete();
+    } else if let Some(cut) = stage.common_cut {
         replay::apply_prefix(state, standby, cut, entry)?;
     }
     staging::delete_unused_chunks(state, standby, entry);

@@ -3,7 +3,7 @@
 use stampede_client::Client;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::{ClusterId, PartitionId};
-use stampede_protocol::standby::{Role, RoleReport, StandbyRequest};
+use stampede_protocol::standby::{RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 
 use super::{ClusterRoles, StandbyError, call_partition, call_partitions, collect_reports};
@@ -23,11 +23,7 @@ pub async fn set_fenced(
         // `claim_fence` also starts here, so the command that loses a race changes nothing.
         call_partition(client, PartitionId(0), &request).await?;
     }
-    let roles = call_partitions(client, &request).await?;
-    Ok(roles.iterate_roles().try_fold(CommitTimestamp::ZERO, |highest, role| match *role {
-        Role::Fenced(timestamp) => Some(highest.max(timestamp)),
-        _ => None,
-    }))
+    Ok(call_partitions(client, &request).await?.find_fence())
 }
 
 /// Unfences the cluster of `client` if its fence is claimed. The caller states that the successor is destroyed.

@@ -19,6 +19,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The capture pauses while this much waits for the previous batch.
 const MAX_BATCH_BYTES: usize = 64 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How often a standby at its limit starts over. One that is too small would otherwise copy without a pause.
+const DISCARD_INTERVAL: Duration = Duration::from_secs(10);
 /// How long the cut may stand still before that is logged, and how often it is then logged again.
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -28,8 +30,14 @@ pub async fn follow_source(
     source: &ClientOptions,
     standby: &ClientOptions,
 ) -> Result<(), StandbyError> {
+    let (mut is_full, mut next_discard_at) = (false, Instant::now());
     loop {
-        let Err(error) = run_session(source, standby).await;
+        let discards_backlogs = is_full && Instant::now() >= next_discard_at;
+        if discards_backlogs {
+            next_discard_at = Instant::now() + DISCARD_INTERVAL;
+        }
+        let Err(error) = run_session(source, standby, discards_backlogs).await;
+        is_full = error.is_out_of_memory();
         match error {
             StandbyError::Promoted => return Ok(()),
             error if error.is_transient() => tracing::warn!(
@@ -45,11 +53,16 @@ pub async fn follow_source(
 async fn run_session(
     source: &ClientOptions,
     standby: &ClientOptions,
+    discards_backlogs: bool,
 ) -> Result<Infallible, StandbyError> {
     let cluster = fetch_cluster_info(source).await?;
     let client = Client::connect(standby.clone()).await?;
     client.check_server_release("a standby").await?;
     let (source_name, name) = (cluster.id.get_name(), client.get_cluster_id().await?.get_name());
+    if discards_backlogs {
+        tracing::warn!("the standby is full; the partitions with a large backlog are copied again");
+        StandbyWriter::claim_standby(client.clone(), cluster).await?.0.discard_backlogs().await?;
+    }
     let (mut writer, position) = StandbyWriter::claim_standby(client, cluster).await?;
     if name != source_name {
         tracing::warn!(

@@ -14,10 +14,13 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::Client;
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::{ClusterId, PartitionId};
-use stampede_protocol::standby::{Role, RoleReport, StandbyPhase, StandbyRequest, find_common_cut};
+use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
+use stampede_protocol::standby::{
+    RequestFragment, Role, RoleReport, StandbyPhase, StandbyRequest, find_common_cut,
+};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
 
@@ -34,6 +37,8 @@ use crate::cluster::query_primary;
 
 /// The requests in flight. Each waits for a sync, so a batch of the default partition count is sent at once.
 const REQUEST_CONCURRENCY: usize = 4096;
+/// The size of the parts of a request that exceeds a frame.
+const FRAGMENT_BYTES: usize = 1 << 20;
 
 /// Why following, a promotion or a switchover failed.
 #[derive(Debug, thiserror::Error)]
@@ -71,10 +76,8 @@ pub enum StandbyError {
     /// No process has ever claimed the cluster.
     #[error("the cluster is not a standby")]
     NotAStandby,
-    /// The first copy is not complete.
-    #[error(
-        "the standby holds no complete copy of its source yet; keep `stampede standby` running"
-    )]
+    /// The first copy is not complete, or a forced recovery of the standby has lost a part of it.
+    #[error("the standby holds no complete copy of its source; keep `stampede standby` running")]
     NoCut,
     /// The cut of the standby has not advanced in time.
     #[error("the standby has not caught up within {0:?}; check that `stampede standby` is running")]
@@ -84,6 +87,12 @@ pub enum StandbyError {
         "the source may be fenced; repeat the switchover, or run `stampede standby unfence` on the source"
     )]
     PartialSwitchover(#[source] Box<StandbyError>),
+    /// The standby can no longer receive the commits that it lacks.
+    #[error(
+        "the standby was promoted, or began to be, without the latest commits of the source; create a new \
+         standby, or fence the source and repeat `stampede standby promote` to give up those commits"
+    )]
+    PromotedEarlier,
     /// A standby has no fence.
     #[error("the source is itself a standby")]
     SourceIsStandby,
@@ -129,9 +138,22 @@ pub enum StandbyError {
 impl StandbyError {
     /// Returns whether the cause is an outage or an overload, which may end by itself.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Cluster(cause)
-            | Self::Partition(BackupError::Cluster(cause) | BackupError::Partition { source: cause, .. })
-            if cause.code.is_retryable())
+        self.get_error_code().is_some_and(ErrorCode::is_retryable)
+    }
+
+    /// Returns whether a server is at its memory or disk limit.
+    pub fn is_out_of_memory(&self) -> bool {
+        self.get_error_code() == Some(ErrorCode::OutOfMemory)
+    }
+
+    fn get_error_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Cluster(cause)
+            | Self::Partition(
+                BackupError::Cluster(cause) | BackupError::Partition { source: cause, .. },
+            ) => Some(cause.code),
+            _ => None,
+        }
     }
 }
 
@@ -158,6 +180,14 @@ impl ClusterRoles {
         })
     }
 
+    /// Returns a timestamp that no commit exceeds, if every partition is fenced.
+    pub fn find_fence(&self) -> Option<CommitTimestamp> {
+        self.iterate_roles().try_fold(CommitTimestamp::ZERO, |highest, role| match *role {
+            Role::Fenced(timestamp) => Some(highest.max(timestamp)),
+            _ => None,
+        })
+    }
+
     /// Returns the cluster that has claimed the fence of any partition.
     pub fn find_successor(&self) -> Option<ClusterId> {
         self.0.iter().find_map(|report| report.successor)
@@ -168,15 +198,36 @@ impl ClusterRoles {
         self.iterate_roles().any(has_promotion_begun)
     }
 
-    /// Returns the cut of the promotion. While the standby follows, it is a lower bound.
+    /// Returns the cut of the promotion, or the highest one that all reports yield. If a process has staged
+    /// records during the inspection, use [`Self::fetch_last_cut`].
     pub fn find_last_cut(&self) -> Option<CommitTimestamp> {
-        let applied_cuts = self.iterate_roles().filter_map(|role| match role {
-            Role::Standby(state) => state.applied_cut,
+        let promoted_cut = self.iterate_roles().find_map(|role| match role {
             Role::Promoted(promotion) => Some(promotion.cut),
-            Role::Serving | Role::Fenced(_) => None,
+            _ => None,
         });
         let states = Option::<Vec<_>>::from_iter(self.iterate_roles().map(Role::get_standby));
-        states.and_then(|states| find_common_cut(&states)).max(applied_cuts.max())
+        promoted_cut.or_else(|| find_common_cut(&states?))
+    }
+
+    /// Returns the cut of the promotion. While the standby of `client` follows, it is a lower bound.
+    pub async fn fetch_last_cut(
+        &self,
+        client: &Client,
+    ) -> Result<Option<CommitTimestamp>, StandbyError> {
+        let states = self.iterate_roles().filter_map(Role::get_standby);
+        let applied_cut = states.filter_map(|state| state.applied_cut).max();
+        let (None, Some(cut)) = (self.find_last_cut(), applied_cut) else {
+            return Ok(self.find_last_cut());
+        };
+        // Every partition had staged `cut` when one applied it. One that has answered before then has it by now,
+        // unless a forced recovery has lost it.
+        let has_reached_cut = |role: &Role| match role {
+            Role::Standby(state) => {
+                state.applied_cut > Some(cut) || state.find_segment(cut).is_some()
+            }
+            role => matches!(role, Role::Promoted(_)),
+        };
+        Ok(Self::fetch_roles(client).await?.iterate_roles().all(has_reached_cut).then_some(cut))
     }
 
     fn check_source(&self, found: ClusterId) -> Result<(), StandbyError> {
@@ -199,9 +250,34 @@ async fn call_partition(
     partition: PartitionId,
     request: &StandbyRequest<'_>,
 ) -> Result<RoleReport, StandbyError> {
+    let send_request = async |bytes: Vec<u8>| {
+        query_primary(client, partition, TransactionRequest::Standby(&bytes)).await
+    };
+    let mut bytes = encode_request(request);
+    if bytes.len() > MAX_TRANSACTION_BYTES {
+        let (request_bytes, request_id) = (bytes, client.get_runtime().draw_random());
+        let encode_fragment = |offset: usize| {
+            let end = request_bytes.len().min(offset + FRAGMENT_BYTES);
+            encode_request(&StandbyRequest::Fragment(RequestFragment {
+                request_id,
+                offset: offset as u64,
+                is_last: end == request_bytes.len(),
+                bytes: &request_bytes[offset..end],
+            }))
+        };
+        bytes = encode_fragment(0);
+        for offset in (FRAGMENT_BYTES..request_bytes.len()).step_by(FRAGMENT_BYTES) {
+            let _: RoleReport = send_request(bytes).await?;
+            bytes = encode_fragment(offset);
+        }
+    }
+    Ok(send_request(bytes).await?)
+}
+
+fn encode_request(request: &StandbyRequest) -> Vec<u8> {
     let mut bytes = Vec::new();
     encode(&mut bytes, request);
-    Ok(query_primary(client, partition, TransactionRequest::Standby(&bytes)).await?)
+    bytes
 }
 
 /// Repeats `request` at each partition until it leaves no work.

@@ -22,7 +22,7 @@ pub async fn promote_standby(
     let mut roles = ClusterRoles::fetch_roles(client).await?;
     let source = roles.find_source().ok_or(StandbyError::NotAStandby)?;
     // A standby without a cut must go on following.
-    roles.find_last_cut().ok_or(StandbyError::NoCut)?;
+    roles.fetch_last_cut(client).await?.ok_or(StandbyError::NoCut)?;
     roles = call_partitions(client, &StandbyRequest::Freeze).await?;
     let cut = roles.find_last_cut().ok_or(StandbyError::NoCut)?;
     let states = roles.iterate_roles().filter_map(Role::get_standby);

@@ -56,7 +56,7 @@ pub async fn check_source_for_promotion(
     if roles.has_promotion_begun() {
         return Ok(SourceState::Irrelevant);
     }
-    let cut = roles.find_last_cut().ok_or(StandbyError::NoCut)?;
+    let cut = roles.fetch_last_cut(standby).await?.ok_or(StandbyError::NoCut)?;
     let (reports, is_advancing) =
         tokio::join!(inspect_source(standby, source, &source_ids), is_cut_advancing(standby, cut));
     let (reports, successor) = (reports?, standby.get_cluster_id().await?);
@@ -143,7 +143,7 @@ async fn is_cut_advancing(
     let (mut advance_count, mut deadline) = (0, runtime.read_clock() + CUT_TIMEOUT);
     while advance_count < MIN_ADVANCE_COUNT && runtime.read_clock() < deadline {
         runtime.start_timer(POLL_INTERVAL).await;
-        let last_cut = ClusterRoles::fetch_roles(standby).await?.find_last_cut();
+        let last_cut = ClusterRoles::fetch_roles(standby).await?.fetch_last_cut(standby).await?;
         if let Some(last_cut) = last_cut.filter(|&last_cut| last_cut > cut) {
             (cut, deadline) = (last_cut, runtime.read_clock() + CUT_TIMEOUT);
             advance_count += 1;

@@ -29,27 +29,34 @@ pub async fn switch_over(source: &Client, standby: &Client) -> Result<Promotion,
     }
     // The source keeps serving until the standby has shown that it follows.
     let unix_time = query_primary(source, PartitionId(0), TransactionRequest::GetUnixTime).await?;
-    wait_for_cut(standby, CommitTimestamp::from_unix_time(unix_time)).await?;
+    let present = CommitTimestamp::from_unix_time(unix_time);
+    // A promotion that has begun must hold the fence of an earlier call.
+    let min_cut = match roles.has_promotion_begun() {
+        true => source_roles.find_fence().ok_or(StandbyError::PromotedEarlier)?,
+        false => present,
+    };
+    wait_for_cut(standby, min_cut).await?;
     let switchover = async {
         let fence = set_fenced(source, true).await?.ok_or(StandbyError::SourceIsStandby)?;
         wait_for_cut(standby, fence).await?;
         let partitions = (0..source_roles.0.len() as u16).map(PartitionId);
         claim_fence(source, partitions.collect(), successor, fence).await?;
-        let promotion = promote_standby(standby, Some(fence)).await?;
-        // The source may have served since an earlier promotion, after `unfence --force`.
-        Ok(Promotion { is_lossless: promotion.is_lossless && fence <= promotion.cut, ..promotion })
+        promote_standby(standby, Some(fence)).await
     };
     switchover.await.map_err(|error| StandbyError::PartialSwitchover(Box::new(error)))
 }
 
-/// Waits until the cut of `standby` has reached `timestamp`, or is final.
+/// Waits until the cut of `standby` has reached `timestamp`.
 async fn wait_for_cut(standby: &Client, timestamp: CommitTimestamp) -> Result<(), StandbyError> {
     let runtime = standby.get_runtime();
     let deadline = runtime.read_clock() + CATCH_UP_TIMEOUT;
     while runtime.read_clock() < deadline {
         let roles = ClusterRoles::fetch_roles(standby).await?;
-        if roles.find_last_cut() >= Some(timestamp) || roles.has_promotion_begun() {
+        if roles.fetch_last_cut(standby).await? >= Some(timestamp) {
             return Ok(());
+        }
+        if roles.has_promotion_begun() {
+            return Err(StandbyError::PromotedEarlier);
         }
         runtime.start_timer(POLL_INTERVAL).await;
     }

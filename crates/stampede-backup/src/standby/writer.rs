@@ -126,6 +126,14 @@ impl StandbyWriter {
         Ok((Self { client, session: claim.session, roles }, position))
     }
 
+    /// Frees the memory of a standby that has refused records, right after a claim. The staged records are
+    /// freed only by a later cut, which needs further records. So the largest backlogs give way to new images.
+    pub async fn discard_backlogs(self) -> Result<(), StandbyError> {
+        let (session, common_cut) = (self.session, self.roles.find_last_cut());
+        let request = StandbyRequest::DiscardBacklog { session, common_cut };
+        call_partitions(&self.client, &request).await.map(drop)
+    }
+
     /// Stores the connection string of the source in the standby, unless it is there or the standby's cluster
     /// version is 1.
     pub async fn store_source_addresses(&mut self, addresses: &str) -> Result<(), StandbyError> {

@@ -42,12 +42,25 @@ pub struct StandbyDriver {
 impl StandbyDriver {
     /// Starts the process, after killing any earlier one.
     pub fn start_process(&mut self, source: &mut Simulation, standby: &mut Simulation) {
+        self.start_session(source, standby, false);
+    }
+
+    fn start_session(
+        &mut self,
+        source: &mut Simulation,
+        standby: &mut Simulation,
+        discards_backlogs: bool,
+    ) {
         self.kill_process(source, standby);
         let cluster = ClusterInfo {
             id: source.start_image_receiver(),
             partition_count: source.get_options().partition_count,
         };
         self.ticket = Some(standby.start_client_call(CLIENT_INDEX, async move |client| {
+            if discards_backlogs {
+                let (writer, _) = StandbyWriter::claim_standby(client.clone(), cluster).await?;
+                writer.discard_backlogs().await?;
+            }
             let (writer, position) = StandbyWriter::claim_standby(client, cluster).await?;
             Ok((writer, position, None))
         }));
@@ -122,7 +135,7 @@ impl StandbyDriver {
             Err(StandbyError::Promoted) => return self.kill_process(source, standby),
             // The claim of a killed process may arrive after the next one has read the sessions.
             Err(error) if error.is_transient() || matches!(error, StandbyError::Superseded) => {
-                return self.start_process(source, standby);
+                return self.start_session(source, standby, error.is_out_of_memory());
             }
             Err(error) => panic!("the following process has failed: {error:?}"),
         };

@@ -29,7 +29,7 @@ use self::scheduler::Scheduler;
 use crate::compute_next_tick;
 use crate::concurrency::LockManager;
 use crate::log_readers::LogLease;
-use crate::standby::{RoleChange, read_role};
+use crate::standby::{PartialRequest, RoleChange, read_role};
 
 /// The period of the timer that logs the completed decisions that no entry has taken along.
 const COMPLETION_PERIOD: Duration = Duration::from_millis(60);
@@ -103,6 +103,7 @@ pub struct PartitionService {
     pub(crate) attach_timestamp: CommitTimestamp,
     pub(crate) log_leases: Vec<LogLease>,
     pub(crate) role_change: Option<Box<RoleChange>>,
+    pub(crate) partial_request: Option<Box<PartialRequest>>,
 }
 
 impl PartitionService {
@@ -116,6 +117,7 @@ impl PartitionService {
         Self {
             passive_role,
             role_change: None,
+            partial_request: None,
             partition: primary.get_partition(),
             is_awaiting_restore: crate::is_awaiting_restore(primary.get_state()),
             feeds: match passive_role {

@@ -147,8 +147,9 @@ async fn run_follower(arguments: &ClusterPairArguments) -> anyhow::Result<()> {
 }
 
 async fn print_status(arguments: &SingleClusterArguments) -> anyhow::Result<()> {
-    let roles = ClusterRoles::fetch_roles(&arguments.cluster.connect().await?).await?;
-    let (source, cut) = (roles.find_source(), roles.find_last_cut());
+    let client = arguments.cluster.connect().await?;
+    let roles = ClusterRoles::fetch_roles(&client).await?;
+    let (source, cut) = (roles.find_source(), roles.fetch_last_cut(&client).await?);
     let is_complete =
         |role: &Role| matches!(role, Role::Promoted(promotion) if promotion.is_complete);
     let is_fenced = |role: &Role| matches!(role, Role::Fenced(_));

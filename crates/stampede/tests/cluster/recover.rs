@@ -107,6 +107,9 @@ async fn a_single_stale_copy_continues_only_if_data_loss_is_accepted() {
         ["recover", "--trust-disks", "--yes", "--cluster", &cluster.get_addresses()[0]];
     assert_command_fails(&trust_disks, "17 partitions are still unavailable").await;
 
+    let unconfirmed = ["recover", "--accept-data-loss", "--cluster", &cluster.get_addresses()[0]];
+    assert_command_fails(&unconfirmed, "Pass --yes").await;
+
     let output = run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
     assert!(output.contains("these servers must be emptied: 3."), "{output}");
     assert!(output.contains("empty their data directories before they run again: 3."), "{output}");

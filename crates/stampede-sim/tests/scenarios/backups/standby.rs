@@ -2,6 +2,7 @@
 
 mod captures;
 mod fences;
+mod outages;
 
 use std::collections::BTreeSet;
 

@@ -34,7 +34,7 @@ pub struct Arguments {
     /// Only show the plan, as without the two flags above
     #[arg(long)]
     dry_run: bool,
-    /// Do not ask for confirmation on a terminal
+    /// Do not ask for confirmation; required without a terminal
     #[arg(long)]
     yes: bool,
     /// Print the plan and the result as JSON
@@ -81,7 +81,12 @@ async fn run_pass(
     let (forced, remaining): (Vec<_>, Vec<_>) = (plan.partitions.iter())
         .partition(|partition| is_acting && arguments.allows_remedy(partition.remedy));
     if !forced.is_empty() {
-        if !arguments.yes && io::stdin().is_terminal() {
+        if !arguments.yes {
+            ensure!(
+                io::stdin().is_terminal(),
+                "standard input is no terminal, so the plan cannot be confirmed; nothing was changed. \
+                 Pass --yes to apply it"
+            );
             confirm_plan(&options, &plan, forced.len()).await?;
         }
         let client = plan.prepare_recovery(options).await?;

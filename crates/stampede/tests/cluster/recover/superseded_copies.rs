@@ -21,7 +21,7 @@ async fn recovery_covers_the_lineages_that_only_the_planner_knows() {
     cluster.kill_all();
     (2..5).for_each(|index| cluster.restart_server(index).unwrap());
     (0..2).for_each(|_| _ = cluster.add_server().unwrap());
-    run_on_cluster(&cluster, &["recover", "--accept-data-loss"]).await;
+    run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
     let client = cluster.connect().await;
     wait_until("the planner has every route", async || {
         client.get_cluster_status().await.is_ok_and(|status| {
@@ -36,7 +36,8 @@ async fn recovery_covers_the_lineages_that_only_the_planner_knows() {
     [0, 1, 4].into_iter().for_each(|index| cluster.restart_server(index).unwrap());
     let addresses = cluster.get_addresses().join(",");
     let output =
-        run_command(&["recover", "--accept-data-loss", "--json", "--cluster", &addresses]).await;
+        run_command(&["recover", "--accept-data-loss", "--yes", "--json", "--cluster", &addresses])
+            .await;
     assert!(!output.stdout.is_empty(), "{output:?}");
     let recovered = list_forced_partitions(&output.stdout);
     wait_until("no recovered partition needs a flag", async || {

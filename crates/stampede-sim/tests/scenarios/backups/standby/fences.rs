@@ -98,7 +98,7 @@ fn claimed_fence_refuses_an_unfence_and_another_standby() {
 }
 
 #[test]
-fn switchover_after_a_forced_unfence_is_not_lossless() {
+fn switchover_after_a_forced_unfence_is_refused() {
     let mut pair = ClusterPair::new();
     assert!(pair.switch_over().unwrap().is_lossless);
     assert!(pair.switch_over().unwrap().is_lossless);
@@ -106,7 +106,19 @@ fn switchover_after_a_forced_unfence_is_not_lossless() {
         .start_client_call(FENCE_CLIENT_INDEX, async |client| remove_claimed_fence(&client).await);
     pair.source.wait_for_client_call(ticket).unwrap();
     pair.commit_transfer();
-    assert!(!pair.switch_over().unwrap().is_lossless);
+    assert!(matches!(pair.switch_over(), Err(StandbyError::PromotedEarlier)));
+}
+
+#[test]
+fn switchover_to_a_standby_that_was_promoted_earlier_leaves_the_source_serving() {
+    let mut pair = ClusterPair::new();
+    pair.promote_standby();
+    pair.commit_transfer();
+    assert!(matches!(pair.switch_over(), Err(StandbyError::PromotedEarlier)));
+    pair.commit_transfer();
+    change_fence(&mut pair.source, true).unwrap();
+    assert!(matches!(pair.switch_over(), Err(StandbyError::PromotedEarlier)));
+    change_fence(&mut pair.source, false).unwrap();
 }
 
 #[test]
@@ -208,9 +220,13 @@ fn commands_in_random_order_leave_at_most_one_writable_cluster() {
         if fetch_roles(&mut pair.standby).has_promotion_begun() {
             assert_eq!(count_serving_partitions(&mut pair.source), 0);
         }
-        // No order of commands prevents a switchover.
+        // No order of commands prevents the move to the standby.
         pair.start_process();
-        pair.switch_over().unwrap();
+        match pair.switch_over() {
+            Err(StandbyError::PromotedEarlier) => pair.promote_with_check(true),
+            result => result,
+        }
+        .unwrap();
         assert_claimed(change_fence(&mut pair.source, false));
         assert_eq!(count_serving_partitions(&mut pair.source), 0);
         assert_eq!(read_balances(&mut pair.standby), [1; 2]);

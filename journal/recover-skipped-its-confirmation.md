@@ -1,0 +1,13 @@
+# `recover` skipped its confirmation without a terminal
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** Under `ssh HOST COMMAND`, `recover --accept-data-loss` without `--yes` asked nothing, and discarded 20 acknowledged orders.
+
+**Cause.** It asked only if its standard input was a terminal, and otherwise went on.
+
+**Fix.** Without a terminal it shows the plan and refuses, unless it has `--yes`. It does not read a pipe, which may never end.
+
+**Test.** The cluster tests of `recover` assert the refusal before their lossy recovery.
+
+**Cost.** A script that forces a recovery needs `--yes`.
