@@ -94,6 +94,12 @@ pub enum BackupError {
         /// One table whose changes it would no longer hold.
         table: String,
     },
+    /// A restore would undo writes that have left no rows, such as deletions.
+    #[error(
+        "the cluster is not new: partition {0} has acknowledged writes, which a restore would undo; pass \
+         --discard-commits to restore anyway"
+    )]
+    HasCommits(PartitionId),
     /// Every partition was restored from this backup before, and may have changed since.
     #[error("the cluster is not empty: this backup has already been restored into it")]
     AlreadyRestored,

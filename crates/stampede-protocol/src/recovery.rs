@@ -67,6 +67,19 @@ fn encode_record(group: &'static [u8], value: &impl Serialize) -> (&'static [u8]
     (group, bytes)
 }
 
+/// What a restore would find in a partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RestoreReadiness {
+    /// Whether the partition refuses requests until it is restored.
+    pub is_awaiting_restore: bool,
+    /// Whether it retains the outcome of a write that has committed, or `None` in release 0.2.0.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub has_commits: Option<bool>,
+    /// The restore that it awaits.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub awaited_id: Option<u64>,
+}
+
 /// A request to one replica. Each is answered with the resulting [`ReplicaStatus`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaRequest {

@@ -148,6 +148,9 @@ pub struct RoleReport {
     /// The last value of [`StandbyRequest::SetSourceAddresses`]. It outlasts the promotion.
     #[serde(deserialize_with = "read_trailing_field")]
     pub source_addresses: Option<String>,
+    /// The [`Self::successor`] of a standby's source, as far as it is applied.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub source_successor: Option<ClusterId>,
 }
 
 /// The replicated role of a partition.

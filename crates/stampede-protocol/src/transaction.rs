@@ -71,7 +71,8 @@ pub enum TransactionRequest<'a> {
     /// An encoded `get` of an idempotency key's row. Answered by [`TransactionResponse::Committed`],
     /// whose results are an encoded [`KeyReport`](crate::idempotency::KeyReport).
     InspectKey(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// Answered by [`TransactionResponse::Committed`], whose results are an encoded `bool`.
+    /// Answered by [`TransactionResponse::Committed`], whose results are an encoded
+    /// [`RestoreReadiness`](crate::recovery::RestoreReadiness). They start with a `bool`.
     IsAwaitingRestore,
     /// Only release 0.1 sends this. The answer is always `false`, so that it sends [`Self::RecordImport`].
     HasCommittedKeys,

@@ -195,6 +195,11 @@ pub(crate) fn find_outcome(mut runs: &[u8], id: TransactionId) -> Outcome {
     run.unwrap_or(Run::EMPTY).outcome
 }
 
+/// Returns whether an id in the `runs` of a block has committed.
+pub fn has_committed_id(mut runs: &[u8]) -> bool {
+    std::iter::from_fn(|| Run::read(&mut runs)).any(|run| run.outcome == Outcome::Committed)
+}
+
 /// Returns whether `runs`, from an untrusted source, cover at most one block.
 pub fn is_valid_block(mut runs: &[u8]) -> bool {
     let lengths = std::iter::from_fn(|| Run::read(&mut runs)).map(|run| run.length);

@@ -9,11 +9,12 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode};
 use stampede_protocol::mutation::Space;
+use stampede_protocol::recovery::RestoreReadiness;
 use stampede_protocol::table_scan::TableScanRequest;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_replication::get_restore_stream_id;
 use stampede_scan::{PageReader, ScanContext};
-use stampede_state::PartitionState;
+use stampede_state::{PartitionState, has_committed_id};
 use stampede_store::Key;
 
 use crate::admission::{check_congestion, create_overload_error};
@@ -98,6 +99,16 @@ pub(crate) fn set_awaiting_restore(
     }
     hold_result(context, caller, Ok(Vec::new()));
     Ok(())
+}
+
+pub(crate) fn inspect_readiness(context: &Context) -> RestoreReadiness {
+    let state = context.primary.get_state();
+    let mut blocks = state.get_store(Space::Outcomes).iterate();
+    RestoreReadiness {
+        is_awaiting_restore: context.service.is_awaiting_restore,
+        has_commits: Some(blocks.any(|block| has_committed_id(block.value))),
+        awaited_id: read_metadata(state, AWAITED_RESTORE_GROUP).flatten(),
+    }
 }
 
 /// Returns whether the partition of `state` refuses requests until it is restored.

@@ -283,7 +283,11 @@ impl Engine {
             TransactionRequest::ReleaseLog(id) => log_readers::release_lease(context, caller, id),
             TransactionRequest::Standby(bytes) => standby::handle_request(context, caller, bytes),
             TransactionRequest::IsAwaitingRestore => {
-                bulk_requests::hold_value(context, caller, context.service.is_awaiting_restore);
+                bulk_requests::hold_value(
+                    context,
+                    caller,
+                    bulk_requests::inspect_readiness(context),
+                );
                 Ok(())
             }
         });

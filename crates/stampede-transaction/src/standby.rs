@@ -149,9 +149,9 @@ fn run_request(
     let source_metadata = RestoreMetadata::from_records(|group| {
         replay::get_source_record(state, group).map_or(&[], |record| record.value)
     });
-    // A restored partition may have this record from its backup, where it names an earlier source.
-    let addresses = (state.get_store(Space::Metadata).get(to_key(SOURCE_ADDRESSES_GROUP)))
-        .filter(|_| matches!(role, Role::Standby(_) | Role::Promoted(_)));
+    let addresses = state.get_store(Space::Metadata).get(to_key(SOURCE_ADDRESSES_GROUP));
+    let source_role = replay::get_source_record(state, ROLE_GROUP)
+        .and_then(|record| decode::<RoleRecord>(record.value).ok());
     let report = RoleReport {
         role,
         is_empty: is_empty(context),
@@ -160,6 +160,7 @@ fn run_request(
         cluster_version: context.messenger.view.cluster_version,
         successor,
         source_addresses: addresses.map(|record| String::from_utf8_lossy(record.value).into()),
+        source_successor: source_role.and_then(|record| record.successor),
     };
     hold_value(context, caller, report);
     Ok(())

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stampede_client::{Client, ClientOptions, ConnectionString};
 use stampede_protocol::error::Error;
 use stampede_protocol::routing::ClusterInfo;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{StandbyBatch, StandbyError, StandbyWriter};
 use crate::capture::{CaptureOptions, CaptureStream};
@@ -21,6 +21,9 @@ const MAX_BATCH_BYTES: usize = 64 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How often a standby at its limit starts over. One that is too small would otherwise copy without a pause.
 const DISCARD_INTERVAL: Duration = Duration::from_secs(10);
+/// How often the stored addresses of the source follow its servers.
+const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SERVER_ADDRESS_COUNT: usize = 64;
 /// How long the cut may stand still before that is logged, and how often it is then logged again.
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -55,7 +58,8 @@ async fn run_session(
     standby: &ClientOptions,
     discards_backlogs: bool,
 ) -> Result<Infallible, StandbyError> {
-    let cluster = fetch_cluster_info(source).await?;
+    let source_client = Client::connect(source.clone()).await?;
+    let cluster = fetch_cluster_info(&source_client).await?;
     let client = Client::connect(standby.clone()).await?;
     client.check_server_release("a standby").await?;
     let (source_name, name) = (cluster.id.get_name(), client.get_cluster_id().await?.get_name());
@@ -78,9 +82,8 @@ async fn run_session(
     let mut next_batch = StandbyBatch::new(cluster.partition_count);
     let (mut last_cut, mut advanced_at, mut is_advancing) = (None, Instant::now(), false);
     let mut last_failure = None;
-    let (cluster_name, addresses) = (Some(source_name), source.addresses.clone());
-    let source_addresses =
-        ConnectionString { cluster_name, addresses, proxy_socket: None }.to_string();
+    let mut source_addresses = fetch_connection_string(&source_client, source).await?;
+    let mut next_refresh_at = Instant::now() + ADDRESS_REFRESH_INTERVAL;
     loop {
         writer.store_source_addresses(&source_addresses).await?;
         let capture = stream.get_capture_mut();
@@ -88,8 +91,18 @@ async fn run_session(
         std::iter::from_fn(|| capture.poll_event()).for_each(|event| next_batch.add_event(event));
         let position = capture.get_position();
         let batch = std::mem::replace(&mut next_batch, StandbyBatch::new(cluster.partition_count));
+        let refresh_addresses = async {
+            if Instant::now() >= next_refresh_at {
+                next_refresh_at = Instant::now() + ADDRESS_REFRESH_INTERVAL;
+                let request = fetch_connection_string(&source_client, source);
+                if let Ok(Ok(addresses)) = timeout(RETRY_DELAY, request).await {
+                    source_addresses = addresses;
+                }
+            }
+        };
         let mut store = pin!(async {
-            tokio::join!(writer.store_batch(&batch, &position), sleep(BATCH_INTERVAL)).0
+            let store_batch = writer.store_batch(&batch, &position);
+            tokio::join!(store_batch, sleep(BATCH_INTERVAL), refresh_addresses).0
         });
         let cut = loop {
             if next_batch.get_byte_count() >= MAX_BATCH_BYTES {
@@ -123,8 +136,21 @@ async fn run_session(
     }
 }
 
-async fn fetch_cluster_info(options: &ClientOptions) -> Result<ClusterInfo, Error> {
-    let client = Client::connect(options.clone()).await?;
+/// Returns the name of the cluster of `client`, with the addresses in `options` and those of its servers.
+async fn fetch_connection_string(
+    client: &Client,
+    options: &ClientOptions,
+) -> Result<String, Error> {
+    let servers = client.get_routing().await?.servers.into_values().take(MAX_SERVER_ADDRESS_COUNT);
+    let mut addresses = options.addresses.clone();
+    addresses.extend(
+        servers.map(|server| server.address).filter(|address| !options.addresses.contains(address)),
+    );
+    let cluster_name = Some(client.get_cluster_id().await?.get_name());
+    Ok(ConnectionString { cluster_name, addresses, proxy_socket: None }.to_string())
+}
+
+async fn fetch_cluster_info(client: &Client) -> Result<ClusterInfo, Error> {
     Ok(ClusterInfo {
         id: client.get_cluster_id().await?,
         partition_count: client.get_partition_count().await?,

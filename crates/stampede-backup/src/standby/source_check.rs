@@ -57,9 +57,15 @@ pub async fn check_source_for_promotion(
         return Ok(SourceState::Irrelevant);
     }
     let cut = roles.fetch_last_cut(standby).await?.ok_or(StandbyError::NoCut)?;
+    let successor = standby.get_cluster_id().await?;
+    // The standby knows of a claim even if the source has stopped since.
+    let mut claimants = roles.0.iter().filter_map(|report| report.source_successor);
+    if let Some(other) = claimants.find(|&claimant| claimant != successor) {
+        return Err(StandbyError::FenceClaimed(other));
+    }
     let (reports, is_advancing) =
         tokio::join!(inspect_source(standby, source, &source_ids), is_cut_advancing(standby, cut));
-    let (reports, successor) = (reports?, standby.get_cluster_id().await?);
+    let reports = reports?;
     check_successor(reports.iter().flatten(), successor)?;
     check_fenced(&reports)?;
     if is_advancing? && !has_all_reports(&reports) {

@@ -4,6 +4,7 @@ mod continuous;
 mod feed_positions;
 mod other_releases;
 mod repeated_restores;
+mod restore_targets;
 mod slow_readers;
 mod table_streams;
 

@@ -44,7 +44,7 @@ async fn standby_is_promoted_without_its_source_and_then_switches_over_to_anothe
         [&first, &second].map(|cluster| cluster.get_addresses().join(","));
     assert_command_fails(&["standby", "promote", "--cluster", &second_addresses], "not a standby")
         .await;
-    let mut follower = spawn_follower(&first_addresses, &second_addresses);
+    let mut follower = spawn_follower(&first.get_addresses()[0], &second_addresses);
     replicate_increments(&first, &second).await;
     let swapped = ["standby", "--source", &second_addresses, "--cluster", &first_addresses];
     assert_command_fails(&swapped, "cannot become a standby").await;
@@ -61,9 +61,9 @@ async fn standby_is_promoted_without_its_source_and_then_switches_over_to_anothe
     assert_command_fails(&export, "is a standby").await;
 
     follower.kill().await.unwrap();
-    // The standby has stored the addresses of its source.
-    assert_command_fails(&promote, "is not fenced").await;
     first.kill_server(0);
+    // The standby has stored the addresses of all servers of its source.
+    assert_command_fails(&promote, "is not fenced").await;
     second.kill_server(1);
     let follower = spawn_follower(&first_addresses, &second_addresses);
     replicate_increments(&first, &second).await;
@@ -88,6 +88,9 @@ async fn standby_is_promoted_without_its_source_and_then_switches_over_to_anothe
     assert_command_fails(&["standby", "unfence", "--cluster", &second_addresses], "has claimed")
         .await;
     run_standby_command(&second, &["unfence", "--force"]).await;
+    for action in ["fence", "unfence"] {
+        run_standby_command(&third, &[action]).await;
+    }
     let retirement = ["retire-source", "--cluster", &third.get_addresses().join(",")];
     assert_command_fails(&retirement, "is not fenced").await;
     assert_eq!(read_counter(&second.connect().await, KEYS[0]).await, Ok(3));

@@ -7,7 +7,8 @@ use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 use stampede_backup::continuous::{ExtractOptions, Location, format_time, parse_time};
-use stampede_backup::restore_backup;
+use stampede_backup::{close_restore_target, reopen_restore_target, restore_backup};
+use stampede_client::Client;
 use stampede_protocol::time::CommitTimestamp;
 
 use super::retire_source::RETIREMENT_NOTE;
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// Use a continuous backup of release 0.2.0 although it may lack some commits
     #[arg(long)]
     accept_data_loss: bool,
+    /// Restore into a cluster without rows although it has acknowledged writes, such as deletions
+    #[arg(long)]
+    discard_commits: bool,
     /// Only check the backup and show what it holds; needs no cluster
     #[arg(long)]
     verify_only: bool,
@@ -39,6 +43,24 @@ pub struct Arguments {
 
 /// Verifies a backup and loads it into an empty cluster.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.verify_only {
+        return process_backup(&arguments, None).await;
+    }
+    let client = arguments.cluster.connect().await?;
+    let result = match close_restore_target(&client, arguments.discard_commits).await {
+        Ok(()) => process_backup(&arguments, Some(&client)).await,
+        Err(error) => {
+            Err(error).with_context(|| format!("cannot restore {}", arguments.input.display()))
+        }
+    };
+    if result.is_err() && reopen_restore_target(&client).await.is_err() {
+        _ = writeln!(io::stderr(), "note: the cluster may refuse work until a restore completes");
+    }
+    result
+}
+
+/// Verifies the backup, and loads it into the cluster of `client`, if there is one.
+async fn process_backup(arguments: &Arguments, client: Option<&Client>) -> anyhow::Result<()> {
     let (report, path) = (create_progress_reporter(), arguments.input.display());
     let options = ExtractOptions {
         timestamp: arguments.until,
@@ -47,10 +69,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let backup = open_backup(&arguments.input, options, &report).await?;
     let time = backup.get_timestamp().map(format_time);
-    let (action, row_count) = if arguments.verify_only {
-        ("verified", backup.count_rows(&report).await?)
-    } else {
-        let client = arguments.cluster.connect().await?;
+    let (action, row_count) = if let Some(client) = client {
         let source_name = backup.get_info().cluster.id.get_name();
         let name = client.get_cluster_id().await?.get_name();
         if name != source_name {
@@ -65,8 +84,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         if let Some(time) = time.as_ref().filter(|_| is_continuous && arguments.until.is_none()) {
             _ = writeln!(io::stderr(), "note: restoring --until {time}");
         }
-        let result = restore_backup(&client, &backup, &report).await;
+        let result = restore_backup(client, &backup, &report).await;
         ("restored", result.with_context(|| format!("cannot restore {path}"))?)
+    } else {
+        ("verified", backup.count_rows(&report).await?)
     };
     drop(report);
     if !arguments.verify_only {

@@ -91,10 +91,13 @@ fn claimed_fence_refuses_an_unfence_and_another_standby() {
     assert_claimed(change_fence(&mut pair.source, false));
 
     let mut other = ClusterPair::from_clusters(pair.source, create_cluster(Options::new(3, 4)));
+    other.run_for(200);
     assert_claimed(other.switch_over());
     assert_claimed(other.promote_with_check(true));
     assert_refused(&mut other.standby, "is a standby");
     assert_refused(&mut other.source, "is fenced");
+    other.source.list_servers().into_iter().for_each(|server| other.source.kill_server(server));
+    assert_claimed(other.promote_with_check(true));
 }
 
 #[test]
