@@ -28,12 +28,13 @@ The successor follows the role in its record, where 0.2.0 does not read. So a st
 | The following process fences the source when it learns of a promotion | It may be dead, and a rehearsal on a copy would stop production |
 | Refuse once the cut has advanced at all | Up to three cuts are still under way after the source has died |
 
-**A model tester of the fix** found three ways around the check. A second standby was promoted once the old servers had stopped, so `promote` now also reads the claim that the standby has
+**A model tester of the fix** found four ways around the check. A second standby was promoted once the old servers had stopped, so `promote` now also reads the claim that the standby has
 replicated. Only the addresses of `--source` were stored, so the process now adds those of the servers. And `unfence` hid the stored addresses, which now only a backup drops.
+The `switchover` of 0.2.0 took a claimed fence for its own, so such a partition now refuses the request to fence it.
 
 **Test.** The scenarios of `backups::standby::fences`. `commands_in_random_order_leave_at_most_one_writable_cluster` interrupts, repeats and delays the commands.
 
 **Cost.** A promotion waits 2 s for a source that is silent, and at least 1 s for a cut that stands still, at the same time. A switchover needs its source at cluster version 2.
 
 **Remains.** No command can tell a lost source from one that is cut off from both the operator and the following process. A backup holds no addresses, so after a restore
-`retire-source` checks only with `--source`.
+`retire-source` checks only with `--source`. The `promote` and `retire-source` of 0.2.0 check nothing.

@@ -37,7 +37,7 @@ pub enum StandbyRequest<'a> {
     Open(Opening),
     /// Records that all partitions are open, and have raised their key floors.
     Complete,
-    /// Makes a serving partition refuse all transactions, or ends that. A claimed fence does not end.
+    /// Makes a serving partition refuse all transactions, or ends that. A claimed fence refuses both.
     SetFenced(bool),
     /// Makes an unclaimed fence permanent, and names the one cluster that may continue the partition. It needs
     /// [`ClusterVersion::SECOND`].

@@ -31,7 +31,7 @@ use stampede_protocol::operation::{
     validate_stored_on_expire,
 };
 use stampede_protocol::placeholder::Bindings;
-use stampede_protocol::standby::Role;
+use stampede_protocol::standby::{Role, SOURCE_ADDRESSES_GROUP};
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::StoredRow;
@@ -260,7 +260,7 @@ impl Snapshot {
         if self.late_commits.as_ref().is_some_and(|commits| !commits.is_empty()) {
             return Err(SnapshotError::Invalid(Space::Intents));
         }
-        for group in [LOG_READERS_GROUP, ROLE_GROUP] {
+        for group in [LOG_READERS_GROUP, ROLE_GROUP, SOURCE_ADDRESSES_GROUP] {
             let mutation = Mutation { space: Space::Metadata, group, sort_key: &[], value: None };
             self.state.apply_record(VersionedMutation { version: self.settled_version, mutation });
         }

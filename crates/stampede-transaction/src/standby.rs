@@ -235,7 +235,8 @@ fn apply_request(
         (StandbyRequest::SetFenced(true), Role::Serving | Role::Promoted(_)) => {
             role = Role::Fenced(context.issue_timestamp());
         }
-        (StandbyRequest::SetFenced(false), _) if let Some(successor) = successor => {
+        // A switchover of release 0.2.0 would take a claimed fence for its own.
+        (StandbyRequest::SetFenced(_), _) if let Some(successor) = successor => {
             return Err(create_invalid_error(format!("cluster {successor} has claimed the fence")));
         }
         (StandbyRequest::SetFenced(false) | StandbyRequest::RemoveFence, Role::Fenced(_)) => {

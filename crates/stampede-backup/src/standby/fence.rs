@@ -2,6 +2,7 @@
 
 use stampede_client::Client;
 use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClusterId, PartitionId};
 use stampede_protocol::standby::{RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
@@ -14,16 +15,28 @@ pub async fn set_fenced(
     client: &Client,
     is_fenced: bool,
 ) -> Result<Option<CommitTimestamp>, StandbyError> {
-    let request = StandbyRequest::SetFenced(is_fenced);
+    let request = &StandbyRequest::SetFenced(is_fenced);
     if !is_fenced {
         // A promotion may have claimed only the partitions that it could reach.
         if let Some(successor) = ClusterRoles::fetch_roles(client).await?.find_successor() {
             return Err(StandbyError::FenceClaimed(successor));
         }
         // `claim_fence` also starts here, so the command that loses a race changes nothing.
-        call_partition(client, PartitionId(0), &request).await?;
+        call_partition(client, PartitionId(0), request).await?;
     }
-    Ok(call_partitions(client, &request).await?.find_fence())
+    let change_partition = |partition| async move {
+        match call_partition(client, partition, request).await {
+            // The fence of the partition is claimed, and so stands already.
+            Err(error)
+                if is_fenced && error.get_error_code() == Some(ErrorCode::InvalidRequest) =>
+            {
+                call_partition(client, partition, &StandbyRequest::Inspect).await
+            }
+            result => result,
+        }
+    };
+    let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+    Ok(collect_reports(partitions.map(change_partition).collect()).await?.find_fence())
 }
 
 /// Unfences the cluster of `client` if its fence is claimed. The caller states that the successor is destroyed.

@@ -370,28 +370,28 @@ fn read_is_abandoned_while_it_waits_for_a_reservation() {
 }
 
 /// Makes all servers restart as members of the cluster `name`.
-fn replace_cluster(harness: &mut Harness, name: ClusterName) {
+fn replace_cluster(harness: &mut Harness, number: u32) {
     for server in 1..=3 {
-        harness.clusters.insert(server, ClusterId::from_name(name, 0));
+        harness.clusters.insert(server, ClusterId::from_name(ClusterName(0), number));
         harness.reset_connections(server);
     }
 }
 
 /// Makes the client refuse another cluster, which clears its routing table, and restarts the original one.
 fn clear_routing_table(harness: &mut Harness) {
-    replace_cluster(harness, ClusterName(1));
+    replace_cluster(harness, 1);
     let restore_check = harness.take_request();
     harness.commit(&restore_check, &[]);
     harness.machine.finish_turn();
     assert!(harness.machine.get_routing().routes.is_empty());
-    replace_cluster(harness, ClusterName(0));
+    replace_cluster(harness, 0);
 }
 
 /// Fails the validation of one read in each of two partitions. Returns the reads and the retry's `Schedule`.
 fn start_scheduled_retry() -> (Harness, Transaction, Received) {
     let (mut harness, mut reads) = (Harness::new(), Transaction::new());
     harness.partition_count = 2;
-    replace_cluster(&mut harness, ClusterName(0));
+    replace_cluster(&mut harness, 0);
     for partition in [0, 1].map(PartitionId) {
         let mut keys = (0..100).map(|index| index.to_string());
         let key = keys.find(|key| PartitionId::from_key(key.as_bytes(), 2) == partition).unwrap();

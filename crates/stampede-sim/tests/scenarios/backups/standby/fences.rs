@@ -4,7 +4,9 @@ use rand::Rng;
 use stampede_backup::standby::{
     ClusterRoles, SourceState, check_source_for_retirement, remove_claimed_fence,
 };
+use stampede_client::Target;
 use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_protocol::frame::encode;
 use stampede_protocol::standby::PassiveRole;
 use stampede_sim::CallTicket;
 use stampede_sim::operator::{start_checked_promotion, start_pair_command};
@@ -89,6 +91,17 @@ fn claimed_fence_refuses_an_unfence_and_another_standby() {
     assert!(pair.switch_over().unwrap().is_lossless);
     pair.source.kill_server(pair.source.get_members(HOME)[0]);
     assert_claimed(change_fence(&mut pair.source, false));
+    // The commands of release 0.2.0 send these requests without an inspection.
+    for is_fenced in [false, true] {
+        let ticket = pair.source.start_client_call(FENCE_CLIENT_INDEX, async move |client| {
+            let mut bytes = Vec::new();
+            encode(&mut bytes, &StandbyRequest::SetFenced(is_fenced));
+            let body = RequestBody::Transaction(TransactionRequest::Standby(&bytes));
+            client.call(Target::Primary(HOME), &body).await.map(drop)
+        });
+        let error = pair.source.wait_for_client_call(ticket).unwrap_err();
+        assert!(error.message.contains("has claimed the fence"), "{error}");
+    }
 
     let mut other = ClusterPair::from_clusters(pair.source, create_cluster(Options::new(3, 4)));
     other.run_for(200);
