@@ -25,7 +25,7 @@ use std::ops::Bound;
 
 use smallvec::SmallVec;
 use stampede_history::{CommitStamp, RowChange};
-use stampede_metadata::decode_record;
+use stampede_metadata::{decode_record, to_key};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
     CHANGE_GROUP_PREFIX, ChangePosition, FeedRequest, FeedStatus, FencingToken, MAX_FEED_COUNT,
@@ -36,8 +36,9 @@ use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::split_group;
 use stampede_protocol::quote_bytes;
+use stampede_protocol::recovery::RESTORE_TIME_GROUP;
 use stampede_protocol::time::CommitTimestamp;
-use stampede_replication::PrimaryHandle;
+use stampede_replication::{DATA_LOSS_GROUP, PrimaryHandle};
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
@@ -80,6 +81,12 @@ impl Feeds {
         let mut feeds: Option<Box<Self>> = None;
         for record in records {
             let mut cursor: FeedCursor = decode_record(record.value);
+            let data_loss_index = if has_only_old_restores(state, &cursor, record.value) {
+                let loss = state.get_store(Space::Metadata).get(to_key(DATA_LOSS_GROUP));
+                loss.map_or(0, |loss| loss.version).min(data_loss_index)
+            } else {
+                data_loss_index
+            };
             cursor.detect_data_loss(record.version, data_loss_index);
             feeds.get_or_insert_default().load_cursor(state, cursor);
         }
@@ -271,6 +278,15 @@ impl Feeds {
     }
 }
 
+/// Returns whether release 0.1.0 has written `cursor` as `value`, and no later release has restored `state`.
+/// That release continued a feed after a restore, and its cursors end before the later fields.
+fn has_only_old_restores(state: &PartitionState, cursor: &FeedCursor, value: &[u8]) -> bool {
+    let mut current_value = Vec::new();
+    encode(&mut current_value, cursor);
+    value.len() < current_value.len()
+        && state.get_store(Space::Metadata).get(to_key(RESTORE_TIME_GROUP)).is_none()
+}
+
 /// Iterates over the records of the cursors that were written since the data loss at `data_loss_index`.
 pub fn iterate_current_cursors(
     state: &PartitionState,
@@ -338,5 +354,35 @@ pub fn is_valid_feed_record(key: Key, value: &[u8]) -> bool {
         DELETION_TOKEN_GROUP => decode::<FencingToken>(value).is_ok(),
         group if group.starts_with(CHANGE_GROUP_PREFIX) => record::is_valid_value(value),
         _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_protocol::feed::FeedDefinition;
+    use stampede_protocol::mutation::{Mutation, VersionedMutation};
+
+    use super::cursor::Incarnation;
+    use super::*;
+
+    #[test]
+    fn cursor_of_release_0_1_0_is_suspended_only_by_a_data_loss_of_a_later_release() {
+        let definition =
+            FeedDefinition { name: "feed".into(), tables: vec!["orders".into()], max_bytes: 1 };
+        let mut cursor = Vec::new();
+        let points = vec![QueuePoint::from_queue_id(0)];
+        encode(&mut cursor, &(definition, points, 0_u64, 0_u64, Incarnation::default()));
+        for later_group in [None, Some(RESTORE_TIME_GROUP), Some(DATA_LOSS_GROUP)] {
+            let mut state = PartitionState::new(0);
+            let mut put_record = |version, group, sort_key, value| {
+                let mutation =
+                    Mutation { space: Space::Metadata, group, sort_key, value: Some(value) };
+                state.apply_record(VersionedMutation { version, mutation })
+            };
+            put_record(1, CURSOR_GROUP, b"feed", &cursor);
+            later_group.inspect(|group| put_record(2, group, &[], &[0]));
+            let feeds = Feeds::load(&state, 2).unwrap();
+            assert_eq!(feeds.cursors[0].is_suspended, later_group.is_some());
+        }
     }
 }
