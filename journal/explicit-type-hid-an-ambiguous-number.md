@@ -6,6 +6,9 @@
 
 **Fix.** The check applies to the types `integer` and `float` too, and to `|`. A cell of the type `json` is also refused if it has a placeholder, as a JSON line is.
 
-**Cost.** A file with `|` whose floats all have three decimals needs `--decimal-separator`.
+A file with commas had the same fault: `12` and `1.200` became 12 and 1.2. Three decimals are common there, so it is refused only if the column also has an integer and one of those
+numbers ends with a zero. Neither a fixed precision nor the shortest form gives both. Otherwise `25.000` with the type `integer` gets a warning.
 
-**Tests.** `explicit_type_does_not_resolve_an_ambiguous_point`, `json_cell_takes_no_placeholder`.
+**Cost.** Such a file, and one with `|` whose floats all have three decimals, needs `--decimal-separator`.
+
+**Tests.** `explicit_type_does_not_resolve_an_ambiguous_point`, `digit_groups_between_commas_are_reported`, `json_cell_takes_no_placeholder`.

@@ -10,7 +10,10 @@
 | A bad line in a pipe left the stock without its holds | Such rows were written only after a valid input |
 
 **Fix.** The deletion had one purpose: no hold of an earlier import may expire between the writes of the stock and of the holds. Writing each hold with a lifetime of at least an hour achieves that too, and loses nothing.
-The import then writes the updated rows again, and sets the real lifetimes. For a row that is itself updated, that last write changes only the lifetime. All steps use the import's mode, and also run after a bad line.
+The import then writes the updated rows again, and sets the real lifetimes. That last write changes only the lifetime, and only of a row that exists. The first two steps use the import's mode, and all run after a bad line too.
+
+The first version of this fix set the lifetime by writing the whole hold again. That brought back a hold which a payment had deleted in between, so its units were both sold and returned
+(`hold_that_is_paid_during_the_import_is_not_written_again`). It also counted each write of a hold as a record in its error message.
 
 One transaction for each stock row and its holds would need no provisional lifetime, but a row can have more holds than a transaction has operations.
 

@@ -484,3 +484,51 @@ fn json_cell_takes_no_placeholder() {
     let error = read_csv(text, set_column_type("time", ColumnType::Json)).unwrap_err();
     assert!(error.starts_with("line 2: an import takes no $chosen or $commit_time"), "{error}");
 }
+
+#[test]
+fn digit_groups_between_commas_are_reported() {
+    let text = "sku,count\nboots,12\nlamp,1.250\nmug,25.000\n";
+    for options in [CsvOptions::default(), set_column_type("count", ColumnType::Integer)] {
+        let error = read_csv(text, options).unwrap_err();
+        assert!(error.starts_with("line 3: \"1.250\" in column \"count\" is ambiguous"), "{error}");
+    }
+    let options = set_column_type("count", ColumnType::Integer);
+    assert!(get_notices("sku,count\nmug,25.000\n", options).concat().contains("is ambiguous"));
+    for cells in [["1.250", "12.000"], ["1.251", "12"], ["0.250", "12"]] {
+        let text = format!("sku,kg\na,{}\nb,{}\n", cells[0], cells[1]);
+        let rows = read_csv(&text, CsvOptions::default()).unwrap();
+        assert_eq!(rows[1].1, Row::new().with("kg", 12.0), "{text}");
+    }
+}
+
+#[test]
+fn subtotal_of_one_row_or_of_equal_rows_is_named() {
+    for (text, expected) in [
+        ("sku,n\na,5\nHats Total,5\nc,1\n", "line 3: \"Hats Total\""),
+        ("sku,n,price\na,5,2\nb,6,4\nSubtotal: hats,11,3\n", "line 4: \"Subtotal: hats\""),
+        ("sku,name,n\na,Hut,5\nSumme,,5\nc,Kappe,1\n", "line 3: \"Summe\""),
+        ("sku,n\na,1\nsku,n\nc,3\nd,3\nSumme,6\n", "line 6: \"Summe\""),
+    ] {
+        let notice = get_notices(text, CsvOptions::default()).pop().expect(text);
+        assert!(notice.starts_with(expected), "{notice}");
+    }
+    let text = "sku,name,n\na,Hat,5\nb,Total Care,5\n";
+    assert!(get_notices(text, CsvOptions::default()).is_empty());
+}
+
+#[test]
+fn workbook_or_compressed_file_is_named() {
+    for (bytes, expected) in [
+        (&b"PK\x03\x04\x14\0\0\0\x08\0\xa1"[..], "a workbook"),
+        (b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1", "a workbook"),
+        (b"\x1f\x8b\x08\0", "compressed with gzip"),
+    ] {
+        let json_lines = JsonLinesReader::new(decode_text(bytes, Encoding::for_label(b"latin1")));
+        let json_error = read_rows(json_lines).unwrap_err().to_string();
+        for error in [read_csv(bytes, CsvOptions::default()).unwrap_err(), json_error] {
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+    assert!(read_keys("s\0k\0u\0\n\0a\0").unwrap_err().contains("--encoding utf-16le"));
+    assert_eq!(read_keys("PK,sku\n1,a\n").as_deref(), Ok("a"));
+}

@@ -104,7 +104,10 @@ pub(super) fn find_column(header: &Record, name: &str) -> Result<usize, ImportEr
             let names =
                 header.iterate_trimmed_cells().take(20).map(|cell| quote_bytes(cell.as_bytes()));
             let names = Vec::from_iter(names).join(", ");
-            let message = format!("the header has no column {name:?}, only {names}");
+            let mut message = format!("the header has no column {name:?}, only {names}");
+            if header.iterate_trimmed_cells().any(|cell| cell.contains('\0')) {
+                message += "; if the file is UTF-16, pass --encoding utf-16le or utf-16be";
+            }
             ImportError::at_line(header.line, message)
         })
 }

@@ -25,8 +25,10 @@ pub(super) struct ColumnProfile {
     long_numbers: NoticeCounter,
     /// Cells like `1,200` and `$4.25`, which are numbers whose value only the user knows.
     ambiguous_numbers: NoticeCounter,
-    /// The floats of a file with tabs or `|` whose point may separate digit groups.
+    /// The floats whose point may separate digit groups.
     ambiguous_floats: NoticeCounter,
+    /// Whether one of `ambiguous_floats` ends with a zero.
+    has_trailing_zero: bool,
 }
 
 impl ColumnProfile {
@@ -44,6 +46,7 @@ impl ColumnProfile {
             long_numbers: NoticeCounter::default(),
             ambiguous_numbers: NoticeCounter::default(),
             ambiguous_floats: NoticeCounter::default(),
+            has_trailing_zero: false,
         }
     }
 
@@ -77,9 +80,11 @@ impl ColumnProfile {
                     });
                 }
                 let strict_format = NumberFormat::PlainWithSemicolons;
-                if matches!(self.format, NumberFormat::PlainWithTabs)
+                if !matches!(self.format, NumberFormat::Explicit(_))
+                    && cell.as_bytes().iter().rev().nth(3) == Some(&b'.')
                     && strict_format.is_separator_required(cell)
                 {
+                    self.has_trailing_zero |= cell.ends_with('0');
                     self.ambiguous_floats.add_occurrence(line, || {
                         ColumnType::Float.describe_invalid_cell(name, cell, strict_format)
                     });
@@ -102,13 +107,20 @@ impl ColumnProfile {
     /// Returns the type, and a notice that names the cell that widened it or is converted.
     pub fn infer_type(self) -> Result<(ColumnType, Option<Notice>), ImportError> {
         let has_only_ambiguous_floats = self.ambiguous_floats.get_count() == self.float_count;
+        // Commas suggest a decimal point, but no program writes both `12` and `1.200` with one.
+        let is_ambiguous = has_only_ambiguous_floats
+            && (!matches!(self.format, NumberFormat::Plain)
+                || self.has_trailing_zero && self.integer_count > 0);
         if let Some(column_type) = self.explicit_type {
-            if has_only_ambiguous_floats
-                && matches!(column_type, ColumnType::Integer | ColumnType::Float)
-            {
-                self.ambiguous_floats.reject_occurrences()?;
-            }
-            let notice = self.long_numbers.0.filter(|_| column_type == ColumnType::Float);
+            let notice = match column_type {
+                ColumnType::Integer | ColumnType::Float if is_ambiguous => {
+                    self.ambiguous_floats.reject_occurrences()?;
+                    self.long_numbers.0.filter(|_| column_type == ColumnType::Float)
+                }
+                ColumnType::Integer if has_only_ambiguous_floats => self.ambiguous_floats.0,
+                ColumnType::Float => self.long_numbers.0,
+                _ => None,
+            };
             return Ok((column_type, notice));
         }
         let has_booleans = self.booleans.get_count() > 0;
@@ -124,7 +136,7 @@ impl ColumnProfile {
             return Ok((ColumnType::String, self.booleans.0));
         }
         self.ambiguous_numbers.reject_occurrences()?;
-        if has_only_ambiguous_floats {
+        if is_ambiguous {
             self.ambiguous_floats.reject_occurrences()?;
         }
         Ok(if has_booleans {

@@ -3,6 +3,7 @@
 //! A row may also be named `Total`. So the label is an error only if no row follows it in its section, or if
 //! its numbers are the sums of their columns. Otherwise it gets a notice. So does a record of sums with any other
 //! label, in any language: it cannot be an error, because the third of the rows 1, 2, 3 is such a record.
+//! Two equal rows are common, so the subtotal of a single row also needs a label like `Hats Total`, or an empty cell.
 
 use stampede_protocol::quote_bytes;
 
@@ -27,6 +28,8 @@ struct ColumnStatistics {
     file_sum: Sum,
     /// Of the records since the last subtotal or header.
     group_sum: Sum,
+    /// Like `group_sum`, but a record that equals a single row is a row.
+    long_group_sum: Sum,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,11 +91,18 @@ impl TotalDetector {
         }
         let has_sums = self.has_column_sums(2);
         let label = find_total_label(record, self.key_index);
-        if has_sums && label.is_none() {
+        let is_group_end = self.has_column_sums(1);
+        let is_subtotal = has_sums || is_group_end && self.lacks_usual_cell(record);
+        if is_subtotal && label.is_none() {
             self.unlabelled_sums.add_occurrence(record.line, || {
                 let key = quote_bytes(record.get_cell(self.key_index).as_bytes());
                 format!("{key} equals the sum of rows above it, and is read as a row; delete the record if it is a total")
             });
+        } else if label.is_none()
+            && self.columns.iter().any(|column| column.current_number.is_some())
+            && let Some(label) = find_subtotal_label(record, self.key_index)
+        {
+            self.add_labelled_row(record.line, label);
         }
         if let Some(label) = label {
             self.add_candidate(record, label, has_sums);
@@ -100,19 +110,30 @@ impl TotalDetector {
             self.candidate = None;
         }
         self.record_count += 1;
-        // The subtotal of a single row is no evidence, but the next group starts below it.
-        let is_group_end = self.has_column_sums(1);
         for column in &mut self.columns {
             column.add_cell(record.get_cell(column.index).trim(), self.format);
         }
-        if is_group_end {
+        if is_subtotal {
             self.start_group();
+        } else if is_group_end {
+            // The subtotal of a single row is no evidence, but the next group may start below it.
+            self.columns.iter_mut().for_each(|column| column.group_sum = Sum::default());
         }
         Ok(())
     }
 
     fn start_group(&mut self) {
-        self.columns.iter_mut().for_each(|column| column.group_sum = Sum::default());
+        for column in &mut self.columns {
+            (column.group_sum, column.long_group_sum) = Default::default();
+        }
+    }
+
+    /// Returns whether `record` has no content in a column that every record above it fills.
+    fn lacks_usual_cell(&self, record: &Record) -> bool {
+        self.columns.iter().any(|column| {
+            column.number_count + column.text_count == self.record_count
+                && record.get_cell(column.index).trim().is_empty()
+        })
     }
 
     /// Fails if the records so far end with a total. A repeated header ends a section.
@@ -128,11 +149,15 @@ impl TotalDetector {
         Ok(self.labelled_rows.0.into_iter().chain(self.unlabelled_sums.0))
     }
 
-    fn add_candidate(&mut self, record: &Record, label: &str, has_sums: bool) {
-        let line = record.line;
+    fn add_labelled_row(&mut self, line: u64, label: &str) {
         self.labelled_rows.add_occurrence(line, || {
             format!("{label:?} is read as a row; delete the record if it is a sum")
         });
+    }
+
+    fn add_candidate(&mut self, record: &Record, label: &str, has_sums: bool) {
+        let line = record.line;
+        self.add_labelled_row(line, label);
         let numeric_columns = self.columns.iter().filter(|column| {
             column.number_count > column.text_count
                 && (column.number_count == self.record_count
@@ -155,7 +180,9 @@ impl TotalDetector {
             });
             comparisons.reduce(|left, right| left && right) == Some(true)
         };
-        are_equal(|column| column.file_sum) || are_equal(|column| column.group_sum)
+        are_equal(|column| column.file_sum)
+            || are_equal(|column| column.group_sum)
+            || are_equal(|column| column.long_group_sum)
     }
 
     /// A footer has one cell, or its numeric columns have text or are all empty.
@@ -172,7 +199,7 @@ impl ColumnStatistics {
     fn add_cell(&mut self, cell: &str, format: NumberFormat) {
         if let Some(number) = self.current_number {
             self.number_count += 1;
-            for sum in [&mut self.file_sum, &mut self.group_sum] {
+            for sum in [&mut self.file_sum, &mut self.group_sum, &mut self.long_group_sum] {
                 sum.nonzero_term_count += u64::from(number != 0.0);
                 sum.value += number;
             }
@@ -197,13 +224,28 @@ fn is_formatted_number(cell: &str, format: NumberFormat) -> bool {
 
 /// Returns the key or the only text of `record`, if it is one of [`TOTAL_LABELS`].
 fn find_total_label(record: &Record, key_index: usize) -> Option<&str> {
+    iterate_labels(record, key_index).find(|cell| is_total_label(cell))
+}
+
+/// Returns the key or the only text of `record`, if its first or last word is one of [`TOTAL_LABELS`].
+fn find_subtotal_label(record: &Record, key_index: usize) -> Option<&str> {
+    iterate_labels(record, key_index).find(|cell| {
+        let mut words = cell.split_whitespace();
+        [words.next(), words.next_back()].into_iter().flatten().any(is_total_label)
+    })
+}
+
+fn is_total_label(text: &str) -> bool {
+    let label = text.trim().trim_end_matches(':');
+    TOTAL_LABELS.iter().any(|total| total.eq_ignore_ascii_case(label))
+}
+
+/// Iterates over the key of `record`, and its only cell with letters.
+fn iterate_labels(record: &Record, key_index: usize) -> impl Iterator<Item = &str> {
     let mut texts =
         record.iterate_trimmed_cells().filter(|cell| cell.contains(char::is_alphabetic));
     let only_text = texts.next().filter(|_| texts.next().is_none());
-    [Some(record.get_cell(key_index)), only_text].into_iter().flatten().find(|cell| {
-        let label = cell.trim().trim_end_matches(':');
-        TOTAL_LABELS.iter().any(|total| total.eq_ignore_ascii_case(label))
-    })
+    [Some(record.get_cell(key_index)), only_text].into_iter().flatten()
 }
 
 fn create_total_error(line: u64, reason: &str) -> ImportError {

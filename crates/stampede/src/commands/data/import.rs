@@ -9,6 +9,7 @@ mod write_mode;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Seek};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Instant, SystemTime};
@@ -238,12 +239,12 @@ async fn load_rows(
         if expires_keys && expiry.is_none() {
             expiry = Some(start_expiry().await?);
         }
-        deferred_rows.write_rows(source, loader).await?;
+        deferred_rows.write_rows(source, client, loader).await?;
     }
     let end_time = Instant::now();
     loader.finish().await?;
     if let Some(expiry) = expiry {
-        expiry.finish(client, end_time).await?;
+        expiry.finish(client, end_time, result.is_ok()).await?;
     }
     result
 }
@@ -319,8 +320,14 @@ impl RowSource {
     /// Infers and prints the types of a CSV file.
     fn open(arguments: &Arguments) -> anyhow::Result<Self> {
         let path = arguments.file.clone();
-        let metadata = path.metadata().ok().filter(|metadata| metadata.is_file() && path != *"-");
-        let length = metadata.as_ref().map(|metadata| metadata.len());
+        let is_stdin = path == *"-";
+        let metadata = if is_stdin {
+            io::stdin().as_fd().try_clone_to_owned().and_then(|stdin| File::from(stdin).metadata())
+        } else {
+            path.metadata()
+        };
+        let metadata = metadata.ok().filter(|metadata| metadata.is_file());
+        let length = metadata.as_ref().filter(|_| !is_stdin).map(|metadata| metadata.len());
         let mut source = Self {
             path,
             spool_file: None,
@@ -408,6 +415,9 @@ impl RowSource {
     fn convert_error(&self, error: ImportError) -> anyhow::Error {
         let path = self.path.display();
         match error {
+            ImportError::Io(cause) if cause.kind() == io::ErrorKind::InvalidData => {
+                Error::new(ErrorCode::InvalidRequest, format!("{path}: {cause}")).into()
+            }
             ImportError::Io(cause) => anyhow!("cannot read {path}: {cause}"),
             invalid => Error::new(ErrorCode::InvalidRequest, format!("{path}, {invalid}")).into(),
         }

@@ -80,3 +80,24 @@ async fn csv_that_would_keep_an_expiry_time_is_refused_before_any_write() {
     let csv = format!("key,price\n{other_records}");
     run_with_input(&cluster, "import - --table prices", &csv).await.into_stdout();
 }
+
+#[tokio::test]
+async fn hold_that_is_paid_during_the_import_is_not_written_again() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let mut lines = create_hold("holds", json!({}), 600_000, "stock");
+    // These are written between the first write of the hold and the one that sets its lifetime.
+    for index in 0..60 {
+        let row = json!({"padding": "x".repeat(100_000)});
+        lines += &create_hold(&format!("pad{index:02}"), row, 600_000, "warehouse");
+    }
+    let mut payment = Transaction::new();
+    payment.delete(("holds", "lamp")).if_exists(true);
+    tokio::join!(
+        async { run_with_input(&cluster, "import - --keep-keys", &lines).await.into_stdout() },
+        async { while client.execute(&payment).await.is_err() {} },
+    );
+    assert_eq!(read_row(&cluster, "holds").await, json!(null));
+    let other_hold = run_line(&cluster, "scan-table pad00").await.into_json();
+    assert!(other_hold["ttl_ms"].as_u64().unwrap() <= 600_000);
+}

@@ -1,12 +1,15 @@
 //! Release 0.1 committed UUID keys that were dated up to a minute ahead.
 
 use std::fs::File;
+use std::process::Stdio;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use stampede_client::{ErrorCode, TransactionOptions};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, Command};
 
 use super::FIXTURE_DIRECTORY;
-use crate::harness::{TestCluster, create_increment, run_on_cluster};
+use crate::harness::{EXECUTABLE, TestCluster, create_increment, run_on_cluster};
 
 fn format_uuid(time: SystemTime) -> String {
     let date_ms = time.duration_since(UNIX_EPOCH).unwrap().as_millis();
@@ -55,4 +58,43 @@ async fn export_in_an_empty_cluster_expires_the_uuids_of_the_minute_after_it() {
             "age_s {age_s}, has_rows {has_rows}"
         );
     }
+}
+
+const EXPORT_LINE: &str = r#"{"table":"stock","key":"lamp","sort_key":"","row":{"available":5}}"#;
+
+fn spawn_import(cluster: &TestCluster, stdin: Stdio) -> Child {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["import", "-", "--cluster", &cluster.get_addresses().join(",")]);
+    command.stdin(stdin).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+}
+
+#[tokio::test]
+async fn export_on_standard_input_has_the_age_of_its_file() {
+    let cluster = TestCluster::start().await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, EXPORT_LINE).unwrap();
+    file.as_file().set_modified(SystemTime::now() - Duration::from_secs(61)).unwrap();
+    let import = spawn_import(&cluster, File::open(&file).unwrap().into());
+    let output = import.wait_with_output().await.unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    let options =
+        TransactionOptions::default().with_idempotency_key(format_uuid(SystemTime::now()));
+    cluster.connect().await.execute_with(&create_increment("charged"), &options).await.unwrap();
+}
+
+#[tokio::test]
+async fn import_of_a_piped_export_waits_until_new_uuids_are_accepted() {
+    let cluster = TestCluster::start().await;
+    let mut import = spawn_import(&cluster, Stdio::piped());
+    import.stdin.take().unwrap().write_all(EXPORT_LINE.as_bytes()).await.unwrap();
+    let mut lines = BufReader::new(import.stderr.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().expect("the import has ended").contains("waiting") {}
+
+    let client = cluster.connect().await;
+    assert!(client.get(("stock", "lamp")).await.unwrap().is_some());
+    let has_exited = tokio::time::timeout(Duration::from_secs(1), import.wait()).await.is_ok();
+    let options =
+        TransactionOptions::default().with_idempotency_key(format_uuid(SystemTime::now()));
+    let result = client.execute_with(&create_increment("charged"), &options).await;
+    assert_eq!(has_exited, result.is_ok(), "{result:?}");
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
-use stampede_client::{Loader, Operation, Transaction};
+use stampede_client::{Client, Loader, Operation, Transaction};
 use stampede_protocol::operation::ExpiryUpdate;
 use tokio::task::block_in_place;
 
@@ -53,15 +53,13 @@ impl DeferredRows {
     }
 
     /// Writes the deferred rows, once `loader` has finished the other rows that were read from `source`.
-    pub async fn write_rows(self, source: RowSource, loader: &mut Loader) -> anyhow::Result<()> {
-        let updated_rows = BTreeSet::from_iter(self.iterate_puts().flat_map(|put| {
-            let updates = ExpiryUpdate::iterate(put.get_on_expire().unwrap_or_default());
-            updates.map(move |update| (update.table, put.key, update.get_sort_key()))
-        }));
-        let is_updated =
-            |put: &Operation| updated_rows.contains(&(put.table, put.key, Some(put.sort_key)));
-        let rewrites = block_in_place(|| self.collect_rewrites(source, is_updated))?;
-
+    /// `loader` gets only the first write of each record, so its count remains one of records.
+    pub async fn write_rows(
+        self,
+        source: RowSource,
+        client: &Client,
+        loader: &mut Loader,
+    ) -> anyhow::Result<()> {
         let (started_at, mut writes) = (Instant::now(), Transaction::new());
         for put in self.iterate_puts() {
             writes.clear();
@@ -69,16 +67,23 @@ impl DeferredRows {
             loader.add(&writes).await?;
         }
         loader.finish().await?;
+
+        let updated_rows = BTreeSet::from_iter(self.iterate_puts().flat_map(|put| {
+            let updates = ExpiryUpdate::iterate(put.get_on_expire().unwrap_or_default());
+            updates.map(move |update| (update.table, put.key, update.get_sort_key()))
+        }));
+        let is_updated =
+            |put: &Operation| updated_rows.contains(&(put.table, put.key, Some(put.sort_key)));
+        let rewrites = block_in_place(|| self.collect_rewrites(source, is_updated))?;
+        let mut loader = Loader::new_skipping_failed_conditions(client.clone()).await?;
         loader.add(&rewrites).await?;
         loader.finish().await?;
         for put in self.iterate_puts() {
             writes.clear();
-            if !is_updated(&put) {
-                self.mode.append_write(&put, put.ttl_ms, &mut writes);
-            } else if let Some(ttl_ms) = put.ttl_ms {
-                // Its fields may already have the updates of a row that has expired.
+            if let Some(ttl_ms) = put.ttl_ms {
+                // An expiry or another client may have changed the row, and a payment may have deleted it.
                 let table = String::from_utf8_lossy(put.table);
-                writes.update((&*table, put.key, put.sort_key)).set_ttl_ms(ttl_ms);
+                writes.update((&*table, put.key, put.sort_key)).set_ttl_ms(ttl_ms).if_exists(true);
             }
             loader.add(&writes).await?;
         }

@@ -32,18 +32,33 @@ impl KeyExpiry {
         Ok(expiry)
     }
 
-    /// Must follow the last row. The input has ended at `end_time`.
-    pub async fn finish(self, client: &Client, end_time: Instant) -> anyhow::Result<()> {
+    /// Must follow the last row. The input has ended at `end_time`. If it `is_complete` and its age is
+    /// unknown, this returns only once new UUIDs are accepted.
+    pub async fn finish(
+        self,
+        client: &Client,
+        end_time: Instant,
+        is_complete: bool,
+    ) -> anyhow::Result<()> {
         // The key of a row can be ahead of the clock, and the floor stays behind it.
         tokio::time::sleep_until((end_time + 2 * MAX_KEY_CLOCK_SKEW).into()).await;
         let lead = self.compute_lead();
         raise_key_floors(client, lead, BATCH_TIMEOUT).await?;
-        if !lead.is_zero() {
+        if lead.is_zero() {
+            return Ok(());
+        }
+        let has_age = self.modification_time.is_some();
+        eprintln!(
+            "note: {} under a minute old, so UUID idempotency keys that are created within the next {} s \
+             are expired; generated keys are not",
+            if has_age { "the export is" } else { "an export from a pipe may be" },
+            lead.as_secs() + 1
+        );
+        if is_complete && !has_age {
             eprintln!(
-                "note: the export is under a minute old, so UUID idempotency keys that are created within the \
-                 next {} s are expired; generated keys are not",
-                lead.as_secs() + 1
+                "note: all rows are written; waiting until new UUIDs are accepted, which is safe to interrupt"
             );
+            tokio::time::sleep(lead).await;
         }
         Ok(())
     }
