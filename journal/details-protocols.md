@@ -53,7 +53,7 @@ Workers ping each other only to measure delays, or when heartbeats are missing.
 | A peer is | After | Effect |
 |---|---|---|
 | Slow | Pings that are later than those of the other servers | The planner hands its roles over |
-| Lagging | A ping that is 600 ms late, while another peer has been prompt for 2 s | Messages take relays. It still counts for a quorum |
+| Lagging | A ping that is 600 ms late, while another peer has been prompt for 2 s, unless the delay has fallen by a quarter in that time | Messages take relays. It still counts for a quorum |
 | Suspected | A reset connection, 200 ms of silence, or 600 ms in which its worker answers nothing | It counts for no quorum |
 
 All partitions of a suspected primary elect at once, and their

@@ -58,5 +58,5 @@ A single slow server is suspected as early as before, because its peers answer e
 **A failed attempt.** Requiring only the acknowledgements left every partition its primary, but would keep a single slow server for longer, and one of 42 runs committed only 1,329 a second.
 One link's queue stayed near 900 ms there, and a client raised its target for it. The fix does not rule that out, but none of its 42 runs fell so low.
 
-**What remains** is the expected failure `sudden_load_of_ten_times_the_network_capacity_causes_no_election`, with failovers in 4 of 12 seeds. In each, the same single server is suspected at a pong age of 0.7 to 1.0 s,
-while its frames still arrive. That is the case of the failed attempt.
+**What remained** were failovers in 4 of 12 seeds, in each of which one server was suspected while its frames still arrived. [Heartbeats](liveness.md) and a
+[later fix](draining-queue-caused-elections.md) ended them.

@@ -274,7 +274,7 @@ impl FailureDetector {
         peer.awaited_since = peer.ping_times.first().copied();
         if sent_at >= peer.recovered_at {
             peer.round_trips.record_sample(now - sent_at);
-            peer.last_pong_delay = peer.compute_delay(sent_at, now);
+            peer.record_pong_delay(peer.compute_delay(sent_at, now), now);
         }
     }
 
@@ -286,6 +286,14 @@ impl FailureDetector {
     /// Returns the usual round trip to `server`, or zero if none was measured.
     pub fn compute_round_trip(&self, server: ServerId) -> Duration {
         self.peers.get(&server).map_or(Duration::ZERO, |peer| peer.round_trips.compute_median())
+    }
+
+    /// Returns how long the last ping to `server` and its pong have queued, or zero unless that server
+    /// is watched and reachable.
+    pub fn get_last_pong_delay(&self, server: ServerId, now: Timestamp) -> Duration {
+        let peer = self.peers.get(&server);
+        peer.filter(|peer| peer.is_watched(now) && !peer.is_unreachable())
+            .map_or(Duration::ZERO, |peer| peer.last_pong_delay)
     }
 
     /// Returns whether `server` answers, but late.
@@ -407,7 +415,10 @@ impl FailureDetector {
                 true => settings.failure_timeout,
                 false => settings.get_progress_timeout(),
             };
-            let is_lagging = has_prompt_peer && peer.is_watched(now) && lag >= max_lag;
+            // The last queue of such an overload can take seconds longer than the others.
+            let is_recovering = !peer.is_lagging && peer.is_draining(settings.primary_timeout, now);
+            let is_lagging =
+                has_prompt_peer && peer.is_watched(now) && lag >= max_lag && !is_recovering;
             if is_lagging != peer.is_lagging {
                 tracing::info!(%server, ?lag, is_lagging, "the lag of a server has changed");
                 (peer.is_lagging, self.has_changed) = (is_lagging, true);

@@ -21,6 +21,7 @@ mod holds;
 mod hot_rows;
 mod large_transactions;
 mod log_space;
+mod majority;
 mod metadata_requests;
 mod migration;
 mod outcomes;

@@ -9,6 +9,7 @@ use stampede_protocol::transaction::TransactionRequest;
 use stampede_sim::{Body, Options, SaleExperiment, SaleLatency, Simulation, Verdict};
 use stampede_workload::sale::Mix;
 
+use crate::majority::assert_for_most_seeds;
 use crate::support::{HOME, PARTICIPANT, create_cluster, create_deposit, intercept};
 
 const SALE: SaleExperiment = SaleExperiment {
@@ -87,8 +88,11 @@ fn goodput_holds_when_the_network_is_overloaded() {
 #[test]
 fn clients_refuse_the_excess_of_an_overloaded_network_early() {
     let sale = SaleExperiment { rate: 6500.0, duration_ms: 1000, ..BANDWIDTH_LIMITED_SALE };
-    let result = measure_sale(sale, |_| {});
-    assert!(result.failed_count > 5000 && result.p50 < Duration::from_millis(500), "{result:?}");
+    assert_for_most_seeds(1..12, |seed| {
+        let result = sale.measure_latency(&mut Simulation::new(sale.create_options(seed)));
+        let is_early = result.failed_count > 5000 && result.p50 < Duration::from_millis(500);
+        is_early.then_some(()).ok_or(format!("{result:?}"))
+    });
 }
 
 #[test]
@@ -124,12 +128,12 @@ fn sudden_load_of_ten_times_the_network_capacity_causes_no_election() {
     }
 }
 
-/// An expected failure: see docs/known-issues.md. `STAMPEDE_SEED_OFFSET` does not change its seed.
+/// These seeds have caused elections. `STAMPEDE_SEED_OFFSET` does not change them.
 #[test]
-#[should_panic(expected = "the load has caused an election")]
 fn sudden_network_overload_causes_no_election_with_any_seed() {
-    let seed = 3 + (3001 << 32);
-    assert_no_election_under_sudden_load(Options { seed, ..SUDDEN_SALE.create_options(3) });
+    for seed in [3 + (3001 << 32), 1 + (1 << 32), 3 + (8 << 32), 61] {
+        assert_no_election_under_sudden_load(Options { seed, ..SUDDEN_SALE.create_options(3) });
+    }
 }
 
 #[test]

@@ -28,6 +28,29 @@ fn set_slow_servers(simulation: &mut Simulation, slow_count: u32) {
 }
 
 #[test]
+fn commit_messages_are_not_repeated_while_they_queue() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let transfer = create_transfer(&simulation);
+    simulation.execute(0, &transfer).unwrap();
+    simulation.run_for(to_millis(1000));
+    let servers = simulation.list_servers();
+    for delay_ms in [100, 200] {
+        for &source in &servers {
+            for &destination in servers.iter().filter(|&&server| server != source) {
+                simulation.delay_link(source, destination, to_millis(delay_ms));
+            }
+        }
+        simulation.run_for(to_millis(2000));
+    }
+    let initial_count = simulation.count_marks("commit resent");
+    simulation.execute(0, &transfer).unwrap();
+    simulation.run_for(to_millis(3000));
+    // The acknowledgement needs a round of the participant, and so more than one round trip.
+    let resend_count = simulation.count_marks("commit resent") - initial_count;
+    assert!(resend_count <= 4, "a Commit was repeated {resend_count} times");
+}
+
+#[test]
 fn timeouts_follow_the_latency_of_votes() {
     let mut options = Options::new(1, 3);
     options.network.latency = to_millis(20);

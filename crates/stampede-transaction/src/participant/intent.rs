@@ -202,13 +202,16 @@ impl InstalledIntent {
 
     /// Asks the home about an old intent (R10).
     pub fn check_timeout(&mut self, context: &mut Context, header: &IntentHeader) {
-        if self.deferred_commit.is_none()
-            && self.timer.poll_due(context.now, context.policies.timeouts.get_retry_interval())
-        {
+        // Until the vote or the last inquiry has left, the home cannot have answered it.
+        let is_answer_expected = self.awaited_index <= context.primary.get_commit_index();
+        let retry_interval = match is_answer_expected {
+            true => context.compute_retry_interval(header.home),
+            false => context.policies.timeouts.get_retry_interval(),
+        };
+        if self.deferred_commit.is_none() && self.timer.poll_due(context.now, retry_interval) {
             // A wound may have been lost.
             self.is_wounded = false;
-            // Until the vote or the last inquiry has left, the home cannot have answered it.
-            if self.awaited_index <= context.primary.get_commit_index() {
+            if is_answer_expected {
                 self.repeat_inquiry(context, header);
             } else if context.primary.is_awaiting_slow_follower(self.index, context.messenger.peers)
             {

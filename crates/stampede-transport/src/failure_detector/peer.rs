@@ -39,6 +39,10 @@ pub(super) struct Peer {
     pub round_trips: RoundTrips,
     /// The delay of the last pong beyond the shortest round trip.
     pub last_pong_delay: Duration,
+    /// The highest `last_pong_delay` since `last_drain`.
+    peak_pong_delay: Duration,
+    /// When `last_pong_delay` last fell by a quarter of its peak, and that peak.
+    last_drain: (Timestamp, Duration),
     /// The last check at which the lag was at least half of the failure timeout.
     pub last_late_check: Timestamp,
     pub is_lagging: bool,
@@ -68,6 +72,20 @@ impl Peer {
         if !self.is_suspected {
             self.ping_times.push(now);
         }
+    }
+
+    pub fn record_pong_delay(&mut self, delay: Duration, now: Timestamp) {
+        self.last_pong_delay = delay;
+        if delay < self.peak_pong_delay * 3 / 4 {
+            self.last_drain = (now, std::mem::take(&mut self.peak_pong_delay));
+        }
+        self.peak_pong_delay = self.peak_pong_delay.max(delay);
+    }
+
+    /// Returns whether the delay has fallen by a quarter within `period`, and has not risen again.
+    pub fn is_draining(&self, period: Duration, now: Timestamp) -> bool {
+        let (drain_time, previous_peak) = self.last_drain;
+        now - drain_time < period && self.compute_lag(now) < previous_peak
     }
 
     /// Returns by how much the age of a ping from `sent_at` exceeds the shortest round trip.

@@ -97,3 +97,41 @@ fn peer_lags_only_beside_one_that_has_been_prompt_for_the_primary_timeout() {
     let shared_delay = Scenario { other_pong_start_ms: 501, ..late };
     assert_eq!(shared_delay.find_time_ms(FailureDetector::is_lagging), Some(2500));
 }
+
+/// Returns when server 1 starts to lag, if a ping that leaves at a time in milliseconds takes
+/// `compute_delay_ms` of it. Server 2 answers no ping in the first second.
+fn find_lag_start_ms(compute_delay_ms: fn(u64) -> u64) -> Option<u64> {
+    let [member, late, other] = [0, 1, 2].map(create_member);
+    let mut detector = FailureDetector::new(member, 0, START);
+    let (mut outbox, settings) = (Outbox::new(member, 0, 1), Settings::default());
+    let mut pending_pongs = Vec::new();
+    (0..10_000).find(|&elapsed_ms| {
+        let now = START + Duration::from_millis(elapsed_ms);
+        for peer in [late, other] {
+            detector.watch_peer(peer.server, now);
+            detector.record_frame(peer, now);
+            detector.record_acknowledgement(peer.server, now);
+        }
+        detector.check_peers(now, &settings, &mut outbox);
+        if detector.peers[&late.server].last_ping == now {
+            let delay_ms = if elapsed_ms == 0 { 0 } else { compute_delay_ms(elapsed_ms) };
+            pending_pongs.push((now, elapsed_ms + delay_ms));
+        }
+        for (sent_at, _) in pending_pongs.extract_if(.., |pong| pong.1 <= elapsed_ms) {
+            detector.handle_pong(late, sent_at, now);
+        }
+        if elapsed_ms >= 1000 {
+            detector.handle_pong(other, now, now);
+        }
+        detector.is_lagging(late.server)
+    })
+}
+
+#[test]
+fn last_queue_of_an_overload_is_lagging_only_if_it_does_not_drain() {
+    assert_eq!(find_lag_start_ms(|time_ms| 1200_u64.saturating_sub(time_ms / 4)), None);
+    let steady_start_ms = find_lag_start_ms(|_| 1200).unwrap();
+    assert!(steady_start_ms <= 3000, "a steady queue lags at {steady_start_ms} ms");
+    let start_ms = find_lag_start_ms(|time_ms| 1200_u64.saturating_sub(time_ms / 4).max(800));
+    assert!(start_ms.is_some_and(|time_ms| time_ms < 5000), "{start_ms:?}");
+}
