@@ -11,7 +11,7 @@ use stampede_client::machine::Reply;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
-use stampede_protocol::id::{ClusterId, LogIndex, PartitionId, ServerId};
+use stampede_protocol::id::{ClientGeneration, ClusterId, LogIndex, PartitionId, ServerId};
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::TransactionRequest;
@@ -42,6 +42,8 @@ pub struct Backup {
     pub images: Vec<PartitionImage>,
     /// The number of intents in the cut, before they were settled.
     pub intent_count: usize,
+    /// The client generation of the source at the cut.
+    pub client_generation: ClientGeneration,
 }
 
 /// A [`Capture`] that keeps its events in memory. It advances only during calls of its methods.
@@ -222,7 +224,9 @@ impl CaptureDriver {
                 CaptureEvent::Cut(_) | CaptureEvent::Entries(..) => {}
             }
         }
-        let mut backup = Backup { images: Vec::new(), intent_count: 0 };
+        let CaptureEvent::Cut(cut) = &self.events[event_count] else { unreachable!() };
+        let client_generation = cut.client_generation;
+        let mut backup = Backup { images: Vec::new(), intent_count: 0, client_generation };
         for (partition, [image, log]) in records {
             let all_records =
                 VersionedMutation::iterate(&image).chain(VersionedMutation::iterate(&log));

@@ -1,5 +1,8 @@
 //! Failovers during a restore (R19).
 
+use stampede_client::Target;
+use stampede_protocol::admin::{PlannerRequest, ServerRequest};
+use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::image::ImagePart;
 use stampede_protocol::mutation::Space;
@@ -41,6 +44,13 @@ fn restore_follows_a_failover_and_the_old_primary_rejoins() {
 /// holds the image. Returns that primary.
 fn abandon_restore(simulation: &mut Simulation) -> ServerId {
     let (backup, _) = capture_backup(0);
+    // As `restore` does. Otherwise only the holder would learn of the source's client generation.
+    let generation = backup.client_generation.skip_lost_generations(0);
+    simulation.call_planner(PlannerRequest::AdvanceClientGeneration(generation)).unwrap();
+    for server in simulation.list_servers() {
+        let request = RequestBody::Server(ServerRequest::AdvanceClientGeneration(generation));
+        simulation.call(Target::Server(server), &request).unwrap();
+    }
     let stream = RestoreStream { image: &backup.images[0], stream_id: 1 };
     let [primary, ..] = simulation.get_members(HOME);
     let ticket = stream.send_records(simulation);

@@ -25,7 +25,11 @@ struct WriteSummary {
 
 /// Creates a partition of 2 MB that retains 2 MiB of log.
 fn create_migration() -> Migration {
-    let mut options = Options::new(5, 5);
+    create_migration_with_seed(5)
+}
+
+fn create_migration_with_seed(seed: u64) -> Migration {
+    let mut options = Options::new(seed, 5);
     options.settings.max_log_bytes = 2 << 20;
     let mut migration = Migration::new(options);
     migration.simulation.load_rows(PARTITION, 200, ROW_BYTES as usize);
@@ -108,15 +112,18 @@ fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_followers() 
     }
 }
 
-/// An expected failure: see docs/known-issues.md.
+/// An expected failure: see docs/known-issues.md. About half of the seeds show it.
 #[test]
 #[should_panic(expected = "did not take over in time")]
 fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary() {
-    let mut migration = create_migration();
-    migration.simulation.throttle_link(migration.source, migration.target, LINK_BYTES_PER_S.into());
-    let (ticket, simulation) = (migration.start(), &mut migration.simulation);
-    write_until(simulation, 4 * LINK_BYTES_PER_S, |simulation| simulation.has_reply(ticket));
-    simulation.wait_for_planner(ticket).unwrap();
+    for seed in 5..25 {
+        let mut migration = create_migration_with_seed(seed);
+        let Migration { simulation, source, target, .. } = &mut migration;
+        simulation.throttle_link(*source, *target, LINK_BYTES_PER_S.into());
+        let (ticket, simulation) = (migration.start(), &mut migration.simulation);
+        write_until(simulation, 4 * LINK_BYTES_PER_S, |simulation| simulation.has_reply(ticket));
+        simulation.wait_for_planner(ticket).unwrap();
+    }
 }
 
 #[test]

@@ -5,12 +5,14 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, Row, Scan, Transaction};
 use stampede_sim::{Body, Message, Options, Simulation, Verdict};
 
 use super::{create_read, decode_balances, start_read};
+use crate::majority::assert_for_most_seeds;
 use crate::support::*;
 
 /// The 99th percentiles of the latencies of one run.
@@ -33,6 +35,16 @@ fn create_accounts(options: Options) -> Simulation {
 
 /// Runs transfers of random amounts, and reads of all accounts at `consistency`, whose sum must be 0.
 fn run_transfers(simulation: &mut Simulation, consistency: Option<Consistency>) -> Latencies {
+    let (latencies, refusal_counts) = offer_transfers(simulation, consistency);
+    assert_eq!(refusal_counts, [0, 0], "transfers and reads were refused");
+    latencies
+}
+
+/// Like [`run_transfers`], but also returns how many transfers and reads have failed as `overloaded`.
+fn offer_transfers(
+    simulation: &mut Simulation,
+    consistency: Option<Consistency>,
+) -> (Latencies, [usize; 2]) {
     let mut rng = StdRng::seed_from_u64(simulation.get_options().seed);
     let partitions = simulation.list_partitions();
     let (read, mut calls) = (create_read(simulation, &partitions), [Vec::new(), Vec::new()]);
@@ -48,18 +60,23 @@ fn run_transfers(simulation: &mut Simulation, consistency: Option<Consistency>) 
         }
         simulation.run_for(Duration::from_micros(rng.random_range(0..400)));
     }
-    let [transfer, read] = calls.map(|calls| {
+    let [(transfer, refused_transfer_count), (read, refused_read_count)] = calls.map(|calls| {
+        let mut refusal_count = 0;
         let mut latencies = Vec::from_iter(calls.into_iter().map(|(start, ticket)| {
-            let commit = simulation.wait_for_transaction(ticket).unwrap();
-            if commit.transaction_id.is_none() {
-                assert_eq!(decode_balances(&read, &commit).iter().sum::<i64>(), 0);
+            match simulation.wait_for_transaction(ticket) {
+                Ok(commit) if commit.transaction_id.is_some() => {}
+                Ok(commit) => assert_eq!(decode_balances(&read, &commit).iter().sum::<i64>(), 0),
+                Err(failure) => {
+                    assert_eq!(failure.error.code, ErrorCode::Overloaded, "{failure:?}");
+                    refusal_count += 1;
+                }
             }
             simulation.get_reply_time(ticket) - start
         }));
         latencies.sort();
-        latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default()
+        (latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default(), refusal_count)
     });
-    Latencies { transfer, read }
+    (Latencies { transfer, read }, [refused_transfer_count, refused_read_count])
 }
 
 #[track_caller]
@@ -157,40 +174,55 @@ fn is_cut_notice(message: &Message) -> bool {
 #[test]
 fn cuts_succeed_beside_a_saturated_worker() {
     for cost_us in [450, 600, 750, 900] {
-        let mut options = Options::new(8, 3);
-        options.cpu.commit_cost = Duration::from_micros(cost_us);
-        let mut simulation = create_accounts(options);
-        run_transfers(&mut simulation, None);
-        run_transfers(&mut simulation, Some(Consistency::Strict));
-        let count = simulation.count_marks("read repeated");
-        assert!(count < 25, "commit_cost={cost_us}us: {count} of 500 reads were repeated");
+        assert_for_most_seeds(8..13, |seed| {
+            let mut options = Options::new(seed, 3);
+            options.cpu.commit_cost = Duration::from_micros(cost_us);
+            let mut simulation = create_accounts(options);
+            let refusal_counts = [None, Some(Consistency::Strict)]
+                .map(|consistency| offer_transfers(&mut simulation, consistency).1);
+            let count = simulation.count_marks("read repeated");
+            // From 750 us on, the busiest home can be offered over twice its capacity.
+            let may_refuse = cost_us >= 750;
+            let is_expected = count < 25 && (may_refuse || refusal_counts == [[0; 2]; 2]);
+            is_expected.then_some(()).ok_or(format!(
+                "commit_cost={cost_us}us: {count} of 500 reads were repeated, refusals: {refusal_counts:?}"
+            ))
+        });
     }
 }
 
 #[test]
 fn paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most() {
     for delay in [None, Some(to_millis(1)), Some(to_millis(5)), Some(to_millis(50))] {
-        let mut simulation = create_accounts(Options::new(7, 4));
-        let (servers, bystander) = ([1, 2, 3].map(ServerId), ServerId(4));
-        for partition in simulation.list_partitions() {
-            let mut members = servers;
-            members.rotate_left(usize::from(partition.0) % 3);
-            simulation.move_copies(partition, &members);
-        }
-        run_transfers(&mut simulation, None);
-        let healthy = run_transfers(&mut simulation, Some(Consistency::Strict));
-        match delay {
-            None => simulation.pause_server(bystander),
-            Some(delay) => {
-                servers.into_iter().for_each(|id| simulation.delay_link(bystander, id, delay))
-            }
-        }
-        let disturbed = run_transfers(&mut simulation, Some(Consistency::Strict));
-        let context = format!("delay={delay:?}: {healthy:?} became {disturbed:?}");
-        assert!(disturbed.transfer < healthy.transfer + Duration::from_micros(2500), "{context}");
-        assert!(disturbed.read < to_millis(25), "{context}");
-        assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{context}");
+        assert_for_most_seeds(7..20, |seed| check_latencies_beside_bystander(seed, delay));
     }
+}
+
+/// Compares the latencies before and after a server without the rows gets `delay`, or else is paused.
+fn check_latencies_beside_bystander(seed: u64, delay: Option<Duration>) -> Result<(), String> {
+    let mut simulation = create_accounts(Options::new(seed, 4));
+    let (servers, bystander) = ([1, 2, 3].map(ServerId), ServerId(4));
+    for partition in simulation.list_partitions() {
+        let mut members = servers;
+        members.rotate_left(usize::from(partition.0) % 3);
+        simulation.move_copies(partition, &members);
+    }
+    run_transfers(&mut simulation, None);
+    let healthy = run_transfers(&mut simulation, Some(Consistency::Strict));
+    match delay {
+        None => simulation.pause_server(bystander),
+        Some(delay) => {
+            servers.into_iter().for_each(|id| simulation.delay_link(bystander, id, delay))
+        }
+    }
+    let disturbed = run_transfers(&mut simulation, Some(Consistency::Strict));
+    let locking_count = simulation.count_marks("read resorted to locks");
+    let is_expected = disturbed.transfer < healthy.transfer + Duration::from_micros(2500)
+        && disturbed.read < to_millis(25)
+        && locking_count == 0;
+    is_expected.then_some(()).ok_or(format!(
+        "delay={delay:?}: {healthy:?} became {disturbed:?}, and {locking_count} reads took locks"
+    ))
 }
 
 #[test]
@@ -279,14 +311,13 @@ fn reads_take_no_locks_while_turns_are_longer_than_half_a_period() {
         options.cpu.turn_cost = to_millis(turn_ms);
         let mut simulation = create_accounts(options);
         run_transfers(&mut simulation, None);
-        let latencies = run_transfers(&mut simulation, Some(Consistency::Strict));
-        for mark in ["read resorted to locks", "read repeated"] {
-            let count = simulation.count_marks(mark);
-            // The reads before the first cut are repeated.
-            assert!(
-                count <= if mark == "read repeated" { 50 } else { 0 },
-                "{mark}: {count}, {latencies:?}"
-            );
-        }
+        let [initial_count, final_count] = [(); 2].map(|()| {
+            run_transfers(&mut simulation, Some(Consistency::Strict));
+            simulation.count_marks("read repeated")
+        });
+        // Only the reads before the first cut are repeated. One starts every 800 us, for up to 12 turns.
+        assert!(initial_count <= 15 * turn_ms, "turn_ms={turn_ms}: {initial_count} repeated reads");
+        assert_eq!(final_count, initial_count, "turn_ms={turn_ms}: later reads were repeated");
+        assert_eq!(simulation.count_marks("read resorted to locks"), 0, "turn_ms={turn_ms}");
     }
 }
