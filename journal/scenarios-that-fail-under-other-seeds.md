@@ -8,33 +8,30 @@ A model swept the scenarios with `STAMPEDE_SEED_OFFSET`. That found a [split vot
 |---|---|---|---|
 | `commits_resume_in_time_after_a_failure_beside_a_newly_slow_server` | 19, and also 47 and 57 | 1.00 to 1.16 s | The gap starts 95 to 451 ms before the crash, because the slow server is still the probe's home or participant. Those probes commit at most 0.91 s after the crash |
 | `move_finishes_at_a_high_write_rate_when_syncs_are_slow` | 3 at 45a6646 | A write takes 481 ms instead of at most 400 | Not traced |
-| `busy_worker_allows_for_the_network_delay_in_its_limit` | 7, 19, 32, 52 and 55 of 60 at 66087e0; 4 of 60 at 45a6646 | At offset 7, a gain of 8.4% instead of over 10% | Probably variance. At those five offsets the gain is 7 to 9%, the primaries end where they do at passing ones, and no 250 ms of requests has under 430 commits. [Half of the run precedes the steady state](clients-misjudged-delays.md#a-path-counted-as-a-queue) |
 
 ## Offsets 3001 to 3020
 
-These ran on 38706c8 in the `simulation` profile, without `random` and `transcripts`. **No audit or invariant failed.** Two more scenarios are ignored by default.
+A sweep of 38706c8 found eleven scenarios that failed at some offsets. **No audit or invariant failed.** Three of them also failed without an offset once the cluster version 2 changed the sizes of messages.
+One showed [a bug](draining-queue-caused-elections.md). In these, the test was wrong:
 
-| Offsets | Scenarios, of 741 |
-|---|---|
-| 3006 to 3010 | 739: all but `commits_resume_in_time_during_an_overload` and `commits_continue_beside_slow_inbound_links_with_equal_queues`, which take minutes each |
-| 3011 to 3018 | 738: also without `goodput_of_contended_transactions_is_level_during_a_long_overload` |
-| 3001 to 3005, 3019, 3020 | Stopped early, after 724 to 734 |
+| Scenario | Failed at | What the trace shows | Replacement | It still fails |
+|---|---|---|---|---|
+| `primary_commits_with_only_the_holder_of_an_abandoned_image` | 6 of 50 | The test skipped the first step of `restore`, which raises the client generation. Only the isolated holder learned the source's generation, from the image, and gave it to a client. The new primary rightly answered `outcome_unknown` to the resend of such an id | The test takes that step. 100 of 100 pass | The assertions are unchanged |
+| `cuts_succeed_beside_a_saturated_worker` | 9 of 20 | From 750 us on, one home can be offered over twice its capacity, and refuses as documented. The repeated reads have a median of 6, and exceed 25 in about one run of 50, which was not traced | The same bound for most of 5 seeds. Only those two costs may refuse | At 8 of 8 offsets without the wait for long turns; the former bound did at 6 |
+| `reads_take_no_locks_while_turns_are_longer_than_half_a_period` | 7 of 16 | Only the reads before the first cut are repeated: 8 to 65 with turns of 6 ms, so the bound of 50 was their median | Those of 12 turns at most (45 and 90), and none of the next 500 | At 4 of 4 with a fixed period |
+| `clients_refuse_the_excess_of_an_overloaded_network_early` | 3 of 32 | Each link estimates its load at about twice its capacity, where the permitted queue delay changes most. So the refusals range from 4,300 to 9,700 | The same bounds for most of 11 seeds | With the failed attempt below, 31 of 32 seeds miss them |
+| `paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most` | 4 of 24 | Only beside a delay of 5 ms. The p99 of transfers then typically rises by 2.2 ms, and the bound is 2.5. That of reads is the fifth slowest of 500 | The same bounds for most of 13 seeds | At 4 of 4 if an output may wait one more period |
+| `move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary` | 8 of 17 | This expected failure shows its bug with about half of the seeds | It tries up to 20 | |
 
-The failures below were not traced, and their bounds are unchanged. None shows lost data or a wrong answer.
+**A failed attempt.** Ending a client's long samples early, as a server does, was meant to show an overload sooner. The refusals fell to between 3,400 and 5,200 instead.
+
+These were not traced, and their bounds are unchanged:
 
 | Scenario | Offsets | Result |
 |---|---|---|
-| `cuts_succeed_beside_a_saturated_worker` | 3007, 3009, 3013, 3014, 3017 to 3019; 3010, 3020 | A request fails with `overloaded`; 29 and 25 of 500 reads are repeated instead of under 25 |
-| `sudden_load_of_ten_times_the_network_capacity_causes_no_election` | 3001, 3002, 3014, 3015, 3018 | Elections in one of the 12 seeds. A [known issue](../docs/known-issues.md), whose test has the seed of 3001 |
-| `reads_take_no_locks_while_turns_are_longer_than_half_a_period` | 3001, 3002, 3008, 3017, 3019 | 51 to 57 repeated reads instead of at most 50 |
-| `clients_refuse_the_excess_of_an_overloaded_network_early` | 3012, 3016 | 4,313 and 4,873 refusals instead of over 5,000 |
 | `goodput_above_the_capacity_holds_when_rounds_are_slow` | 3009, 3012 | 1,199 and 1,170 commits a second instead of 1,200 |
 | `goodput_of_contended_transactions_is_level_during_a_long_overload` | 3002, 3004 | Its message was lost when these runs were stopped |
-| `commits_resume_in_time_after_a_failure_beside_a_newly_slow_server` | 3012 | 1.06 s, as above |
 | `interactive_goodput_returns_after_a_pause_of_all_servers` | 3013 | 794 checkouts a second instead of 800 |
-| `paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most` | 3013 | Transfers slow by 2.65 ms instead of under 2.5, and reads take 34 ms instead of under 25 |
-| `primary_commits_with_only_the_holder_of_an_abandoned_image` | 3019 | A deposit just after the abandoned restore gets `outcome_unknown`, "the outcome has expired". It may have reached the isolated holder, whose image has the restore's horizon |
-| `move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary` | 3001, 3005, 3010, 3013, 3019 | This expected failure does not fail as expected. At the two replayed offsets, the move finishes |
 
 ## A candidate refused requests during its own election
 
