@@ -51,4 +51,4 @@ versions and positions that were 3.6 billion indexes lower. The age now counts o
 ## A query of 0.1.0 that omits its scope
 
 That client cannot state an empty scope, so its query for a key without one is the same request as a query that forgot it. Withholding `aborted` would take it from every correct program of that version,
-and [no stored fact](dated-keys.md#an-omitted-scope) separates the two. The answer is true of the key that the query names, and that version's manual requires the scope. It stays.
+and [no stored fact](dated-keys.md#an-omitted-scope) separates the two. The answer is true of the key that the query names, and that version's manual requires the scope. It stayed until 0.3.0, which [refuses the query](old-query-without-scope-was-aborted.md).

@@ -8,6 +8,7 @@ mod excerpt;
 mod tail;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stampede_execution::{Access, Execution, Source};
 use stampede_feed::{
@@ -15,15 +16,17 @@ use stampede_feed::{
 };
 use stampede_history::{CommitStamp, RowChange};
 use stampede_metadata::{
-    AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, CLOCK_GROUP, LOG_READERS_GROUP, ROLE_GROUP,
-    ReaderName, is_valid_outcome_record, to_key,
+    AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, CLOCK_GROUP, KEY_FLOOR_GROUP, KeyFloor,
+    LOG_READERS_GROUP, ROLE_GROUP, ReaderName, is_valid_outcome_record, to_key,
 };
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::feed::FeedStatus;
 use stampede_protocol::frame::{FrameError, decode};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, is_key_group};
+use stampede_protocol::idempotency::{
+    DEFAULT_KEY_RETENTION, MAX_SERVER_KEY_RETENTION, is_key_group,
+};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{
@@ -391,7 +394,7 @@ fn execute_intent(
     let source = Source {
         rows,
         keys: state.get_keys(),
-        key_retention: DEFAULT_KEY_RETENTION,
+        key_retention: read_key_retention(state),
         overdue_ranges: state.get_overdue_ranges(),
         write_version: index,
         clock_ms,
@@ -411,6 +414,13 @@ fn execute_intent(
         .filter(is_selected)
         .for_each(|access| access.write_record(&mut accesses, Some(index)));
     Ok(accesses)
+}
+
+/// Returns the retention of the source's servers if that exceeds the default.
+fn read_key_retention(state: &PartitionState) -> Duration {
+    let record = state.get_store(Space::Metadata).get(to_key(KEY_FLOOR_GROUP));
+    let floor = record.and_then(|record| decode::<KeyFloor>(record.value).ok()).unwrap_or_default();
+    Duration::from_millis(floor.retention_ms).clamp(DEFAULT_KEY_RETENTION, MAX_SERVER_KEY_RETENTION)
 }
 
 fn copy_key(key: Key) -> [Vec<u8>; 2] {
@@ -483,6 +493,26 @@ mod tests {
         let stored = StoredRow { expiry_ms: Some(MAX_TTL_MS + 4000), ..StoredRow::default() };
         let ttl_ms = load_row(stored).unwrap().iterate_rows().next().unwrap().unwrap().ttl_ms;
         assert_eq!(ttl_ms, Some(MAX_TTL_MS));
+    }
+
+    #[test]
+    fn key_of_an_intent_lasts_for_the_retention_of_its_source() {
+        let (mut floor, mut insert) = (Vec::new(), Transaction::new());
+        let retention_ms = MAX_SERVER_KEY_RETENTION.as_millis() as u64;
+        stampede_protocol::frame::encode(
+            &mut floor,
+            &KeyFloor { retention_ms, ..KeyFloor::default() },
+        );
+        let (space, group) = (Space::Metadata, KEY_FLOOR_GROUP);
+        let mutation = Mutation { space, group, sort_key: &[], value: Some(&floor) };
+        let mut snapshot = Snapshot::new(PartitionId(0), 2, 0);
+        snapshot.apply_record(VersionedMutation { version: 1, mutation }).unwrap();
+        let row = Row::new().with("digest", vec![0_u8; 16]);
+        insert.insert(("$keys", "payment"), &row).set_ttl(DEFAULT_KEY_RETENTION);
+        let accesses =
+            execute_intent(&snapshot.state, insert.as_bytes(), 2, 0, None, |_| true).unwrap();
+        let body = AccessRecord::iterate(&accesses).next().unwrap().body;
+        assert!(StoredRow::decode_expiry(body) >= Some(retention_ms));
     }
 
     #[test]
