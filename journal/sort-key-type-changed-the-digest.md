@@ -4,9 +4,10 @@
 
 **Cause.** That sort key is encoded as a value, because it may be a placeholder, and the digest covered its tag. Python's default is bytes, and that of JSON a string.
 
-**Fix.** The digest takes every such sort key that is UTF-8 as a string, which is what the gateways of 0.2.0 send, so a resend across a rolling upgrade still matches. A resend also accepts the digests that 0.2.0 stored for its own spelling and for bytes.
-A client of 0.2.0 that sends bytes gets `already_committed` for a hold that a new client has committed.
+**Fix.** A resend accepts the digests of three spellings: all strings, all bytes, and bytes only for the empty sort key. A client stores that of its own spelling, as 0.2.0 does, unless it is none of the three, and then that of strings.
+
+**What failed.** The first version always stored the digest of strings. A model tester showed that a Python client of 0.2.0 then refused the identical resend (`old_client_rejects_resend_of_new_client`). That remains only for a transaction that mixes non-empty strings and bytes.
 
 **Test.** `resend_of_a_hold_is_a_replay_with_either_type_of_its_sort_keys`.
 
-**Cost.** A client hashes a keyed request with an `on_expire` three times.
+**Cost.** A client hashes a keyed request with an `on_expire` four times.

@@ -7,6 +7,7 @@ first request was a replay. The same tester filled a server with keys of 100 yea
 
 **Fix.** An update needs `write` on every table, an existing failure, and a lifetime that is not shorter. An insert holds only the known fields, with a digest or an error. A stored row without a digest is a cancellation.
 A restricted principal writes one key, as its last operation, and the digest of a commit must be that of its operations. A retention above 7 days needs an action that creates rows, which can store for any time anyway.
+The HTTP gateway checks that itself, because its own client appends the key. The first version missed that (`http_ignores_key_retention_limit`).
 
 Keys still belong to no principal, because a resend may come from another service. A writer that knows a key can still use or cancel it first. Two interactive transactions under one key count as one request, whoever sends them.
 

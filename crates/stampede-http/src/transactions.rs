@@ -46,6 +46,8 @@ pub(crate) async fn execute_transaction(
     let ((transaction, options, started_at), charge) = body.parse_with(parse_transaction).await?;
 
     principal.authorize_operations(transaction.as_bytes())?;
+    let retention = options.idempotency_key.as_ref().and_then(|key| key.get_retention());
+    principal.check_key_retention(retention.unwrap_or_default().as_millis() as u64)?;
     if transaction.can_write() && options.idempotency_key.is_none() {
         let message = "a transaction that could write requires an `idempotency_key`, with which \
                            its outcome can be queried if the response is lost";
@@ -129,6 +131,7 @@ pub(crate) async fn query_status(
         principal.require_writer()?;
         let body = JsonBody::from_request(request, &gateway).await?;
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
+        principal.check_key_retention(query.key_retention_ms.unwrap_or_default())?;
         let mut status = query.query_status(&gateway.client).await?;
         if let Status::Aborted { error, .. } = &mut status {
             principal.redact_error(error);

@@ -167,9 +167,9 @@ impl PartitionState {
             != Outcome::Unrecorded
     }
 
-    /// Returns whether any id of the block of `id` has `mark`.
-    pub fn has_owner_block(&self, id: TransactionId, mark: OwnerMark) -> bool {
-        !self.get_block_runs(&mark.encode_group(id)).is_empty()
+    /// Returns whether an earlier id of the block of `id` has `mark`.
+    pub fn has_earlier_owner_mark(&self, id: TransactionId, mark: OwnerMark) -> bool {
+        outcome::has_earlier_outcome(self.get_block_runs(&mark.encode_group(id)), id)
     }
 
     fn get_block_runs(&self, group: &[u8]) -> &[u8] {

@@ -200,6 +200,14 @@ pub fn has_committed_id(mut runs: &[u8]) -> bool {
     std::iter::from_fn(|| Run::read(&mut runs)).any(|run| run.outcome == Outcome::Committed)
 }
 
+/// Returns whether the `runs` of the block of `id` hold an outcome before it.
+pub(crate) fn has_earlier_outcome(mut runs: &[u8], id: TransactionId) -> bool {
+    Run::read(&mut runs).is_some_and(|first| {
+        let gap = if first.outcome == Outcome::Unrecorded { first.length } else { 0 };
+        gap < id.sequence % BLOCK_LENGTH
+    })
+}
+
 /// Returns whether `runs`, from an untrusted source, cover at most one block.
 pub fn is_valid_block(mut runs: &[u8]) -> bool {
     let lengths = std::iter::from_fn(|| Run::read(&mut runs)).map(|run| run.length);

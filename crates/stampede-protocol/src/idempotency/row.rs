@@ -8,10 +8,22 @@ use super::{
 };
 use crate::error::{Error, ErrorCode};
 use crate::frame::decode;
-use crate::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
+use crate::limits::{
+    MAX_ALTERNATIVE_COUNT, MAX_KEY_BYTES, MAX_RETAINED_RESULT_BYTES, MAX_RETURNED_ROW_BYTES,
+    MAX_TABLE_NAME_BYTES,
+};
 use crate::operation::validate_nested_row;
 use crate::result::{read_choice_result, read_get_result, read_scan_result, split_result};
 use crate::{Operation, Placeholder, RowRef, ValueRef, quote_bytes};
+
+/// Exceeds the largest returned rows together with any message.
+const MAX_ERROR_BYTES: usize = 2 * MAX_RETURNED_ROW_BYTES;
+
+/// Returns `None` for an error that no server sends. Each small resend would be answered with all of it.
+fn decode_error(bytes: &[u8]) -> Option<Error> {
+    let error: Error = (bytes.len() <= MAX_ERROR_BYTES).then(|| decode(bytes).ok())??;
+    error.rows.as_ref().is_none_or(|rows| rows.0.len() <= MAX_ALTERNATIVE_COUNT).then_some(error)
+}
 
 /// Returns the digest in the key's `row`. A cancellation has none.
 pub fn read_digest(row: RowRef<'_>) -> Option<&[u8]> {
@@ -25,14 +37,16 @@ pub fn is_failure(row: RowRef) -> bool {
 
 /// Returns the error in the key's `row`, or `None` for a commit. A malformed error counts as a cancellation.
 pub fn read_recorded_error(row: RowRef) -> Option<Error> {
-    let decode_error = || decode(row.get_field(ERROR_FIELD)?.as_bytes()?).ok();
-    is_failure(row).then(|| decode_error().unwrap_or_else(create_cancellation))
+    let error = row.get_field(ERROR_FIELD).and_then(ValueRef::as_bytes);
+    is_failure(row).then(|| error.and_then(decode_error).unwrap_or_else(create_cancellation))
 }
 
 /// Returns the encoded results in the key's `row`. Malformed ones count as not retained.
 pub fn read_retained_results(row: RowRef<'_>) -> &[u8] {
     let results = row.get_field(RESULTS_FIELD).and_then(ValueRef::as_bytes);
-    results.filter(|results| are_results_valid(results)).unwrap_or_default()
+    results
+        .filter(|results| results.len() <= MAX_RETAINED_RESULT_BYTES && are_results_valid(results))
+        .unwrap_or_default()
 }
 
 fn are_results_valid(mut results: &[u8]) -> bool {
@@ -61,7 +75,7 @@ pub(crate) fn validate_key_row(insert: &Operation, row: RowRef) -> Result<(), Er
         has_error |= field == ERROR_FIELD;
         let is_valid = match (field, value) {
             (DIGEST_FIELD, ValueRef::Bytes(digest)) => digest.len() == size_of::<Digest>(),
-            (ERROR_FIELD, ValueRef::Bytes(error)) => decode::<Error>(error).is_ok(),
+            (ERROR_FIELD, ValueRef::Bytes(error)) => decode_error(error).is_some(),
             (LABEL_FIELD, ValueRef::String(label)) => label.len() <= MAX_KEY_BYTES,
             (RESULTS_FIELD, ValueRef::Placeholder(Placeholder::Results)) => true,
             (TABLES_FIELD, ValueRef::List(tables)) => tables.iterate().all(is_table),

@@ -98,12 +98,14 @@ impl<'a> ExpiryUpdate<'a> {
     }
 }
 
-/// Gives each UTF-8 sort key in the `on_expire` of `operation` the value `tag`, in the `copy` of its encoding.
-pub(crate) fn set_sort_key_tags(operation: &Operation, tag: u8, copy: &mut [u8]) {
+/// Gives each UTF-8 sort key in the `on_expire` of `operation` the first of the value `tags` if it is empty, and
+/// else the second, in the `copy` of its encoding.
+pub(crate) fn set_sort_key_tags(operation: &Operation, tags: [u8; 2], copy: &mut [u8]) {
     for update in ExpiryUpdate::iterate(operation.get_on_expire().unwrap_or_default()) {
-        if update.get_sort_key().is_some_and(is_utf8) {
+        if let Some(sort_key) = update.get_sort_key().filter(|sort_key| is_utf8(sort_key)) {
             // The tag follows the table name.
-            copy[update.table.as_ptr_range().end.addr() - operation.bytes.as_ptr().addr()] = tag;
+            copy[update.table.as_ptr_range().end.addr() - operation.bytes.as_ptr().addr()] =
+                tags[usize::from(!sort_key.is_empty())];
         }
     }
 }

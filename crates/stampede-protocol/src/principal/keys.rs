@@ -39,7 +39,7 @@ impl Principal {
     }
 
     /// Fails if a key that lasts `retention_ms` would give lasting storage to a principal that cannot create rows.
-    pub(super) fn check_key_retention(self, retention_ms: u64) -> Result<(), Error> {
+    pub fn check_key_retention(self, retention_ms: u64) -> Result<(), Error> {
         let can_create_row = |action: &Action| !matches!(action, Action::Read | Action::Delete);
         self.require_permission(
             Duration::from_millis(retention_ms) <= MAX_SERVER_KEY_RETENTION

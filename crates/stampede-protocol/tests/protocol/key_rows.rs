@@ -26,7 +26,11 @@ fn create_commit_row() -> Row {
 }
 
 fn create_failure_row(depth: usize) -> Row {
-    let rows = Some(Arc::new(ReturnedRows(vec![None, Some(create_nested_row(depth))])));
+    create_row_with_error(vec![None, Some(create_nested_row(depth))])
+}
+
+fn create_row_with_error(rows: Vec<Option<Row>>) -> Row {
+    let rows = Some(Arc::new(ReturnedRows(rows)));
     let error = Error::new(ErrorCode::ConditionFailed, "failed").with_operation_index(0);
     let mut encoded_error = Vec::new();
     encode(&mut encoded_error, &Error { rows, ..error });
@@ -40,6 +44,9 @@ fn insert_of_a_key_holds_only_a_well_formed_outcome() {
         (create_commit_row().with(RESULTS_FIELD, Placeholder::Results), true),
         (create_failure_row(MAX_NESTING_DEPTH).with(LABEL_FIELD, "sold out"), true),
         (create_failure_row(MAX_NESTING_DEPTH + 1), false),
+        (create_row_with_error(vec![None; 64]), true),
+        (create_row_with_error(vec![None; 65]), false),
+        (create_row_with_error(vec![Some(Row::new().with("a", vec![0_u8; 200_000]))]), false),
         (Row::new(), false),
         (Row::new().with(DIGEST_FIELD, vec![0_u8; 17]), false),
         (create_commit_row().with(ERROR_FIELD, 1), false),
@@ -61,7 +68,12 @@ fn stored_row_without_a_well_formed_outcome_is_a_cancellation() {
     let read_code = |row: Row| read_recorded_error(row.to_ref()).map(|error| error.code);
     assert_eq!(read_code(create_commit_row()), None);
     assert_eq!(read_code(create_failure_row(MAX_NESTING_DEPTH)), Some(ErrorCode::ConditionFailed));
-    for row in [create_failure_row(5000), Row::new(), create_commit_row().with(ERROR_FIELD, 1)] {
+    for row in [
+        create_failure_row(5000),
+        create_row_with_error(vec![None; 65]),
+        Row::new(),
+        create_commit_row().with(ERROR_FIELD, 1),
+    ] {
         assert_eq!(read_code(row), Some(ErrorCode::Cancelled));
     }
 }

@@ -27,7 +27,7 @@ use stampede_state::{Outcome, encode_client_group};
 use stampede_store::{Cursor, Key};
 
 use self::abort_causes::{find_abort_cause, record_abort_causes};
-use self::owners::{Ownership, find_ownership, is_block_user};
+use self::owners::{Ownership, find_ownership, has_earlier_mark};
 pub(crate) use self::owners::{create_used_id_error, record_owner};
 pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
@@ -295,12 +295,18 @@ fn respond_with_outcome(
     context.record_mark(Mark::RecordedOutcomeAnswered);
     let principal = caller.client.principal;
     let ownership = find_ownership(context, id, principal);
-    if ownership == Ownership::Foreign && (needs_results || is_block_user(context, id, principal)) {
+    let is_in_doubt = match ownership {
+        Ownership::Own => false,
+        Ownership::Foreign => needs_results || has_earlier_mark(context, id, principal),
+        Ownership::Unknown => needs_results,
+    };
+    // The commit may still be the caller's, whose token can have moved to another principal.
+    if is_in_doubt && outcome == Outcome::Committed {
+        return caller.hold_response(&mut context.primary, TransactionResponse::Expired);
+    }
+    if ownership == Ownership::Foreign && needs_results {
         let response = TransactionResponse::Aborted(create_used_id_error(id));
         return caller.hold_response(&mut context.primary, response);
-    }
-    if (ownership, outcome, needs_results) == (Ownership::Unknown, Outcome::Committed, true) {
-        return caller.hold_response(&mut context.primary, TransactionResponse::Expired);
     }
     let (group, sort_key) = (encode_client_group(id), id.sequence.to_be_bytes());
     let mut kept_sort_key = vec![KEPT_REPLY_PREFIX];

@@ -16,7 +16,7 @@ use crate::context::Context;
 pub(super) enum Ownership {
     /// The principal gets the whole reply.
     Own,
-    /// A request of another principal has the outcome.
+    /// A request of another principal has the outcome, or one from before the caller's principal changed.
     Foreign,
     /// The id has no mark, so its request was unrestricted or preceded cluster version 2.
     Unknown,
@@ -51,10 +51,10 @@ pub(super) fn find_ownership(
     }
 }
 
-/// Returns whether `principal` has executed other ids of the block of `id`. Its status query then concerns its
-/// own request, whoever has the outcome.
-pub(super) fn is_block_user(context: &Context, id: TransactionId, principal: Principal) -> bool {
-    context.primary.get_state().has_owner_block(id, OwnerMark::Principal(&principal.name))
+/// Returns whether `principal` has executed an earlier id of the block of `id`, so that its status query concerns
+/// its own request. A client that has become `principal` has executed only later ones.
+pub(super) fn has_earlier_mark(context: &Context, id: TransactionId, principal: Principal) -> bool {
+    context.primary.get_state().has_earlier_owner_mark(id, OwnerMark::Principal(&principal.name))
 }
 
 /// Returns the error of a request whose `id` another request has taken.

@@ -406,9 +406,7 @@ fn client_that_the_standby_has_refused_generates_valid_keys_after_the_promotion(
     assert_eq!(execute_deposit(&mut pair.standby, &key), Ok(false));
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "Err(KeyExpired)")]
 fn client_that_was_idle_on_the_standby_generates_valid_keys_after_the_promotion() {
     let mut pair = ClusterPair::new();
     pair.replicate_transfer();

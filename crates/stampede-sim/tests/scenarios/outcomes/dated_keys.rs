@@ -33,7 +33,7 @@ pub fn generate_scoped_key(simulation: &mut Simulation, scope: &[u8]) -> Idempot
     let mut key = None;
     while key.is_none() {
         let ticket = simulation.start_request(1, |machine, token| {
-            key = machine.generate_key(scope);
+            key = machine.generate_fresh_key(scope);
             machine.await_readiness(None, token);
         });
         simulation.wait_for_reply(ticket);

@@ -203,6 +203,7 @@ fn resend_of_a_hold_is_a_replay_with_either_type_of_its_sort_keys() {
         let (old_key, mut old_request) =
             (create_key(&simulation, &format!("old-{index}")), first.clone());
         let digest = xxhash_rust::xxh3::xxh3_128(first.as_bytes()).to_le_bytes();
+        assert_eq!(compute_digests(first.as_bytes())[0], digest);
         old_request
             .insert(old_key.get_row_key(), &Row::new().with(DIGEST_FIELD, &digest[..]))
             .set_ttl(DAY);

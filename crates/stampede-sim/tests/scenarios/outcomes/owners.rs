@@ -101,7 +101,7 @@ fn write_commits_although_another_principal_has_used_or_cancelled_its_id() {
 }
 
 #[test]
-fn resend_of_a_lost_request_commits_although_another_principal_has_used_its_id() {
+fn resend_of_a_lost_request_is_not_committed_by_another_principal_under_its_id() {
     for mut simulation in create_clusters() {
         let id = predict_next_id(&mut simulation);
         send_shipment(&mut simulation, create_first_copy(id)).unwrap();
@@ -110,8 +110,28 @@ fn resend_of_a_lost_request_commits_although_another_principal_has_used_its_id()
         wait_for_count(&mut simulation, &count, 1);
         simulation.clear_filter();
         simulation.kill_server(simulation.get_members(HOME)[0]);
-        simulation.wait_for_transaction(ticket).unwrap();
-        assert_eq!(read_balances(&mut simulation)[0], 2);
+        assert!(simulation.wait_for_transaction(ticket).unwrap_err().is_outcome_unknown());
+        assert_eq!(read_balances(&mut simulation)[0], 1);
+    }
+}
+
+#[test]
+fn commit_is_neither_repeated_nor_aborted_after_its_client_has_become_another_principal() {
+    let renamed = create_principal("renamed", TABLE, &[Action::Write]);
+    for principal in [Principal::ADMIN, renamed] {
+        for mut simulation in create_clusters() {
+            let id = predict_next_id(&mut simulation);
+            let count = intercept(&mut simulation, Verdict::Drop, is_transaction_response);
+            let ticket = simulation.start_transaction(OWNER, &create_deposit(&simulation, &[HOME]));
+            wait_for_count(&mut simulation, &count, 1);
+            simulation.clear_filter();
+            simulation.set_client_principal(OWNER, principal);
+            let result = simulation.wait_for_transaction(ticket);
+            assert!(result.err().is_none_or(|failure| failure.is_outcome_unknown()));
+            assert_eq!(predict_next_id(&mut simulation).client, id.client);
+            assert_eq!(read_balances(&mut simulation)[0], 3);
+            assert_eq!(simulation.query_status(OWNER, &StatusQuery::Id(id)), Ok(Status::Committed));
+        }
     }
 }
 
@@ -127,7 +147,7 @@ fn query_taken_id(simulation: &mut Simulation) -> Status {
 fn restricted_principal_does_not_take_another_commit_under_its_id_for_its_own() {
     let [_, mut simulation] = create_clusters();
     let status = query_taken_id(&mut simulation);
-    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    assert!(matches!(status, Status::Expired { .. }), "{status:?}");
 }
 
 /// The home cannot tell this query from that of an operator about the other principal's transaction.

@@ -244,3 +244,20 @@ async fn import_that_is_denied_keeps_the_stored_holds() {
     .await;
     assert_eq!(run_as(&cluster, "admin", &["get", "holds", "boots"]).await.unwrap(), "{}\n");
 }
+
+#[tokio::test]
+async fn principal_that_only_deletes_cannot_keep_a_key_for_years_over_http() {
+    let mut cluster = start_secure_cluster().await;
+    let path = cluster.get_options().get_credentials_directory().join(PRINCIPALS_FILE);
+    let token = get_token(&cluster, "cleaner");
+    fs::write(path, format!("[cleaner]\ntokens = [{token:?}]\ntables.carts = ['delete']")).unwrap();
+    reload_servers(&mut cluster, "credentials reloaded").await;
+    let http = connect_http(&cluster, "cleaner").await;
+    for (day_count, expected) in [(8_u64, 403), (7, 200)] {
+        let mut body = json!({"idempotency_key": "a", "key_scope": "", "key_retention_ms": day_count * 86_400_000});
+        let query = body.clone();
+        body["operations"] = json!([{"op": "delete", "table": "carts", "key": "ann"}]);
+        assert_eq!(http.post("/v1/transactions", body).await.0, expected);
+        assert_eq!(http.post("/v1/transactions/status", query).await.0, expected);
+    }
+}
