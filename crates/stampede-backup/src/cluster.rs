@@ -122,8 +122,15 @@ pub async fn record_key_loss(
     Ok(())
 }
 
-/// States that the clusters from which this one was restored or promoted will never commit again (R67). Returns
-/// whether any partition had yet to record that.
+/// States that the cluster whose export is about to fill this one may still commit (R67). Returns whether any
+/// partition has ignored that, because it has rows.
+pub async fn record_source(client: &Client) -> Result<bool, BackupError> {
+    let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+    query_any_primary(client, partitions, TransactionRequest::RecordSource).await
+}
+
+/// States that the clusters from which this one was restored, promoted or imported will never commit again (R67).
+/// Returns whether any partition had yet to record that.
 pub async fn retire_source(client: &Client) -> Result<bool, BackupError> {
     let request =
         TransactionRequest::RetireSource(fetch_median_time(client).await?.as_millis() as u64);

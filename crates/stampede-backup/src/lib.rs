@@ -22,7 +22,7 @@ pub mod standby;
 mod versions;
 
 pub use backup::Backup;
-pub use cluster::{record_import, record_key_loss, retire_source};
+pub use cluster::{record_import, record_key_loss, record_source, retire_source};
 pub use create::capture_backup;
 pub use error::BackupError;
 pub use export::export_rows;

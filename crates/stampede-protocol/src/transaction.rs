@@ -99,6 +99,9 @@ pub enum TransactionRequest<'a> {
     /// States that no source of the cluster commits after this Unix time in ms (R67). Answered by
     /// [`TransactionResponse::Committed`], whose results are an encoded `bool`: whether that is new.
     RetireSource(u64),
+    /// States that an import is about to fill the partition from a cluster that may still commit (R67). Answered by
+    /// [`TransactionResponse::Committed`], whose results are an encoded `bool`: whether it has rows, and so ignores this.
+    RecordSource,
 }
 
 /// A transaction to run.

@@ -254,6 +254,7 @@ impl Engine {
                 bulk_requests::hold_value(context, caller, has_rows);
                 Ok(())
             }
+            TransactionRequest::RecordSource => keys::record_source(context, caller),
             TransactionRequest::RetireSource(unix_ms) => {
                 let has_changed = keys::retire_source(context, unix_ms);
                 context.finish_dated_entry();

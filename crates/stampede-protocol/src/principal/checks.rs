@@ -214,7 +214,7 @@ impl Principal {
                 self.require_writer().and_then(|()| self.check_key_retention(query.retention_ms))
             }
             QueryStatus(_) | InspectKey(_) | HasCommittedKeys => self.require_writer(),
-            RecordKeyLoss | RecordImport | RaiseKeyFloor(_) => {
+            RecordKeyLoss | RecordImport | RaiseKeyFloor(_) | RecordSource => {
                 self.authorize_command(Capability::Import, "expiring idempotency keys")
             }
             RetireSource(_) => self.authorize_command(Capability::Admin, "retire-source"),

@@ -26,6 +26,8 @@ use stampede_store::Key;
 
 use self::status::is_cancelled;
 pub(crate) use self::status::{get_partition_horizon, inspect_key, read_key, settle_key};
+use crate::bulk_requests::hold_value;
+use crate::caller::Caller;
 use crate::context::Context;
 use crate::expiry::{log_clock, watch_expiry};
 
@@ -334,6 +336,18 @@ pub(crate) fn raise_floor(context: &mut Context, unix_ms: u64) {
 /// Returns a Unix time above that of each UUID that a source of the cluster may have committed (R67).
 fn read_source_end_ms(context: &Context) -> u64 {
     read_metadata(context.primary.get_state(), SOURCE_END_GROUP).unwrap_or_default()
+}
+
+/// Logs that a source may still commit. Only an administrator can undo that, so a partition with rows ignores it.
+pub(crate) fn record_source(context: &mut Context, caller: Caller) -> Result<(), Error> {
+    let has_rows = context.primary.get_state().has_user_rows();
+    if !has_rows {
+        write_metadata(&mut context.primary, SOURCE_END_GROUP, &UNKNOWN_SOURCE_END_MS);
+        raise_clock_floors(context, 0);
+        context.finish_dated_entry();
+    }
+    hold_value(context, caller, has_rows);
+    Ok(())
 }
 
 /// Adds to the open entry that no source has committed since `unix_ms`. Returns whether that is new.

@@ -1,6 +1,6 @@
 //! What a client is told about an idempotency key.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use stampede_client::{
     Client, Error, ErrorCode, Failure, IdempotencyKey, Status, StatusQuery, TransactionOptions,
@@ -183,6 +183,30 @@ async fn exported_commit_is_never_reported_as_aborted_by_the_importing_cluster()
     target.kill_all();
     target.restart_all_and_wait().await;
     assert_only_later_keys_are_aborted(&target.connect().await, sent_at).await;
+}
+
+#[tokio::test]
+async fn cluster_that_an_export_has_filled_aborts_no_key_until_its_source_is_retired() {
+    let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = directory.path().join("rows.jsonl").display().to_string();
+    let lines = (0..200)
+        .map(|key| format!(r#"{{"table":"t","key":"{key}","sort_key":"","row":{{}}}}"#) + "\n");
+    std::fs::write(&path, String::from_iter(lines)).unwrap();
+    let export_time = SystemTime::now() - Duration::from_secs(61);
+    std::fs::File::open(&path).unwrap().set_modified(export_time).unwrap();
+    run_on_cluster(&cluster, &["import", &path]).await;
+    cluster.kill_all();
+    cluster.restart_all_and_wait().await;
+
+    let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
+    for key in [IdempotencyKey::generate_name(), "later".to_owned()] {
+        let status = get_status(&client, key, sent_at).await;
+        assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+    }
+    assert_eq!(run_on_cluster(&cluster, &["retire-source"]).await.trim(), "retired the source");
+    // Every partition has rows now, so the capability `import` cannot bring the source back.
+    assert!(stampede_backup::record_source(&client).await.unwrap());
+    assert_only_later_keys_are_aborted(&client, sent_at).await;
 }
 
 #[tokio::test]

@@ -76,7 +76,8 @@ async fn export_on_standard_input_has_the_age_of_its_file() {
     file.as_file().set_modified(SystemTime::now() - Duration::from_secs(61)).unwrap();
     let import = spawn_import(&cluster, File::open(&file).unwrap().into());
     let output = import.wait_with_output().await.unwrap();
-    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("under a minute old"), "{output:?}");
+    assert!(output.status.success(), "{output:?}");
     let options =
         TransactionOptions::default().with_idempotency_key(format_uuid(SystemTime::now()));
     cluster.connect().await.execute_with(&create_increment("charged"), &options).await.unwrap();

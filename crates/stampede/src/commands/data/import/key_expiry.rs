@@ -1,10 +1,13 @@
-//! Expires the idempotency keys whose effects the imported rows may be (R33).
+//! Expires the idempotency keys whose effects the imported rows may be (R33, R67).
 
 use std::time::{Duration, Instant, SystemTime};
 
-use stampede_backup::{BackupError, record_import};
+use anyhow::Context;
+use stampede_backup::{BackupError, record_import, record_source};
 use stampede_client::{BATCH_TIMEOUT, Client};
 use stampede_protocol::idempotency::{MAX_KEY_CLOCK_SKEW, OLD_MAX_KEY_CLOCK_SKEW};
+
+use crate::commands::backup::retire_source::RETIREMENT_NOTE;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -28,6 +31,16 @@ impl KeyExpiry {
         let expiry = Self { modification_time, is_migration: is_export && !has_rows };
         if !expiry.compute_lead().is_zero() {
             raise_key_floors(client, expiry.compute_lead(), Duration::ZERO).await?;
+        }
+        if expiry.is_migration {
+            let context = "cannot record that the source of the export may still commit";
+            if record_source(client).await.context(context)? {
+                eprintln!(
+                    "warning: another client has written rows meanwhile, so idempotency keys that the source \
+                     commits from now on may be reported as aborted"
+                );
+            }
+            eprintln!("{RETIREMENT_NOTE}");
         }
         Ok(expiry)
     }
