@@ -9,11 +9,11 @@ groups:
         annotations:
           summary: "Partitions refuse work. Start the servers that `stampede status` shows as down."
       - alert: StampedeNoCopies
-        expr: sum(stampede_partitions) == 0
+        expr: sum(stampede_partitions) == 0 or absent(stampede_partitions)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No server holds a copy. Run `stampede status`."
+          summary: "No server answers or holds a copy. Run `stampede status`."
       - alert: StampedeNotReady
         expr: stampede_ready == 0
         for: 15m
@@ -101,7 +101,10 @@ groups:
         annotations:
           summary: "The continuous backup is down or behind. Its log names the cause."
       - alert: StampedeBackupGap
-        expr: increase(stampede_backup_recopied_partitions_total[15m]) > 0
+        # After a restart, the counter can have its former value again before the first scrape.
+        expr: >-
+          increase(stampede_backup_recopied_partitions_total[15m]) > 0
+          or (stampede_backup_recopied_partitions_total > 0 and time() - stampede_backup_start_timestamp_seconds < 900)
         for: 0s
         labels: {severity: warning}
         annotations:

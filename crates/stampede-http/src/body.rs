@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::body::{Bytes, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_TYPE, EXPECT};
 use axum::http::{HeaderMap, StatusCode};
 use http_body_util::BodyExt;
 use stampede_client::{Error, ErrorCode};
@@ -44,10 +44,20 @@ impl JsonBody {
             let message = format!("Content-Type is {media_type:?}: application/json is required");
             return Err(ApiError::from_status(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
         }
+        let declared_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+        // Such a caller reads the response before it sends the body.
+        if headers.contains_key(EXPECT) {
+            check_body_length(declared_length)?;
+        }
         account.connection.begin_wait();
-        let reading = Self::read_body(body, account);
+        let reading = Self::read_body(body, declared_length, account);
         let body = tokio::time::timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
-            Error::new(ErrorCode::Timeout, format!("the body took longer than {BODY_TIMEOUT:?}"))
+            check_body_length(declared_length).err().unwrap_or_else(|| {
+                Error::new(
+                    ErrorCode::Timeout,
+                    format!("the body took longer than {BODY_TIMEOUT:?}"),
+                )
+            })
         })?;
         account.connection.end_wait();
         Ok(body?)
@@ -75,13 +85,13 @@ impl JsonBody {
     }
 
     /// Reads a refused body to its end too, since many clients read no response until they have
-    /// sent it.
+    /// sent it. Only the bytes that have arrived are charged, because a declaration costs its caller nothing.
     async fn read_body(
         mut body: impl HttpBody<Data = Bytes, Error: Display> + Unpin,
+        declared_length: usize,
         account: &Account,
     ) -> Result<Self, Error> {
-        let declared_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-        let mut buffered = Self::default().reserve_length(declared_length, account);
+        let mut buffered = check_body_length(declared_length).map(|()| Self::default());
         let mut length = 0;
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|cause| {
@@ -89,9 +99,7 @@ impl JsonBody {
             })?;
             let data = frame.into_data().unwrap_or_default();
             length += data.len();
-            if length > declared_length {
-                buffered = buffered.and_then(|buffered| buffered.reserve_length(length, account));
-            }
+            buffered = buffered.and_then(|buffered| buffered.reserve_length(length, account));
             if let Ok(buffered) = &mut buffered {
                 buffered.bytes.extend_from_slice(&data);
             }
@@ -122,5 +130,58 @@ impl FromRequest<Arc<Gateway>> for JsonBody {
             return Err(Error::new(ErrorCode::Unavailable, message).into());
         }
         Ok(body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+    use std::pin::Pin;
+    use std::task::{Context, Poll, Waker};
+
+    use axum::http::HeaderValue;
+    use hyper::body::{Frame, SizeHint};
+
+    use super::*;
+    use crate::budget::MemoryBudget;
+    use crate::connections::ConnectionTable;
+
+    /// A body of this declared length, of which no byte arrives.
+    struct DeclaredBody(usize);
+
+    impl HttpBody for DeclaredBody {
+        type Data = Bytes;
+        type Error = Infallible;
+
+        fn poll_frame(
+            self: Pin<&mut Self>,
+            _: &mut Context,
+        ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+            Poll::Pending
+        }
+
+        fn size_hint(&self) -> SizeHint {
+            SizeHint::with_exact(self.0 as u64)
+        }
+    }
+
+    #[tokio::test]
+    async fn declared_body_takes_no_budget_and_is_refused_at_once_above_the_limit() {
+        let registration = Arc::new(ConnectionTable::default()).register_connection();
+        let (budget, connection) =
+            (Arc::new(MemoryBudget::new(100)), registration.connection.clone());
+        let account = Account { budget, connection };
+        let headers = [(CONTENT_TYPE, "application/json"), (EXPECT, "100-continue")];
+        let headers = HeaderMap::from_iter(
+            headers.map(|(name, value)| (name, HeaderValue::from_static(value))),
+        );
+        let start_request =
+            |length| Box::pin(JsonBody::read_request(&headers, DeclaredBody(length), &account));
+        let mut context = Context::from_waker(Waker::noop());
+        let mut request = start_request(MAX_BODY_BYTES);
+        assert!(request.as_mut().poll(&mut context).is_pending());
+        account.create_charge().try_resize(100).unwrap();
+        let refusal = start_request(MAX_BODY_BYTES + 1).as_mut().poll(&mut context);
+        assert!(matches!(refusal, Poll::Ready(Err(_))));
     }
 }

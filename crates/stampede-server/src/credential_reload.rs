@@ -7,7 +7,8 @@ use stampede_credentials::Credentials;
 use tokio::signal::unix::Signal;
 use tokio::time::timeout;
 
-/// The files must be unchanged for this long, so that a partly written one revokes no token.
+/// A change is loaded one interval after it was first seen, so that a partly written file revokes no token.
+/// Further changes do not postpone that.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) async fn reload_credentials(credentials: Option<Arc<Credentials>>, mut signal: Signal) {
@@ -18,13 +19,14 @@ pub(crate) async fn reload_credentials(credentials: Option<Arc<Credentials>>, mu
         return;
     };
     let mut loaded_digest = credentials.get_initial_file_digest();
-    let mut previous_digest = loaded_digest;
+    let mut was_changed = false;
     loop {
         let is_requested = timeout(POLL_INTERVAL, signal.recv()).await.is_ok();
         let digest = read_files(&credentials, Credentials::compute_file_digest).await;
-        let is_stable = std::mem::replace(&mut previous_digest, digest) == digest;
-        if is_requested || is_stable && digest != loaded_digest {
-            loaded_digest = digest;
+        let is_changed = digest != loaded_digest;
+        let is_due = std::mem::replace(&mut was_changed, is_changed) && is_changed;
+        if is_requested || is_due {
+            (loaded_digest, was_changed) = (digest, false);
             match read_files(&credentials, Credentials::reload_files).await {
                 Ok(()) => tracing::info!("credentials reloaded"),
                 Err(error) => {

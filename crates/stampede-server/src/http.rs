@@ -17,7 +17,7 @@ use crate::health::ServerMonitor;
 use crate::options::ServerOptions;
 use crate::thread::spawn_thread;
 
-/// A client that disconnects leaves its request running, so requests can outnumber connections.
+/// A large request outlasts the connection of its caller, so requests can outnumber connections.
 const MAX_PENDING_REQUESTS_PER_CONNECTION: usize = 4;
 /// Marks the connections of a gateway in a cluster without credentials. It grants no access.
 pub(crate) const GATEWAY_TOKEN: &str = ClientOptions::GATEWAY_TOKEN;

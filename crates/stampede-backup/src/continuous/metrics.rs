@@ -18,6 +18,16 @@ pub struct BackupMetrics {
     pub(super) recopied_count: Counter,
     newest_cut_seconds: Gauge<f64, AtomicU64>,
     oldest_cut_seconds: Gauge<f64, AtomicU64>,
+    start_time: StartTime,
+}
+
+/// The Unix time from which the counters count.
+struct StartTime(Duration);
+
+impl Default for StartTime {
+    fn default() -> Self {
+        Self(get_unix_time())
+    }
 }
 
 impl BackupMetrics {
@@ -29,6 +39,11 @@ impl BackupMetrics {
             "age_seconds",
             "The time since the newest stored cut, or since 1970",
             ConstGauge::new(age),
+        );
+        registry.register(
+            "start_timestamp_seconds",
+            "When the command started, and its counters were 0",
+            ConstGauge::new(self.start_time.0.as_secs_f64()),
         );
         for (name, help, gauge) in [
             (

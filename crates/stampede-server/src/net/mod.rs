@@ -5,6 +5,7 @@ pub(crate) mod callback;
 mod connection_timing;
 pub(crate) mod dialer;
 pub(crate) mod duplicate_id;
+mod forwarding;
 mod handshake;
 mod handshake_pool;
 pub(crate) mod heartbeats;

@@ -13,14 +13,15 @@ use stampede_credentials::Credentials;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::{Caller, ServerIdentity};
 use stampede_protocol::id::ServerId;
-use tokio::io::copy_bidirectional_with_sizes;
 
 use super::callback::request_callback;
 use super::dialer::{connect_as, introduce_caller};
+use super::forwarding::WriteBudget;
 use super::handshake::{HandshakeError, Transport, configure_transport};
 use crate::state::ServerState;
 
-const BUFFER_BYTES: usize = 64 << 10;
+static WRITE_BUDGET: WriteBudget = WriteBudget::new();
+
 /// A dial that takes longer than this is accompanied by a request for a callback.
 const CALLBACK_DELAY: Duration = Duration::from_millis(30);
 /// A target that has answered no dial for this long is dialed only once in each such interval.
@@ -98,16 +99,15 @@ pub(super) async fn connect_target(
 /// Copies bytes in both directions until the connection ends.
 pub(super) async fn forward_bytes(
     state: Arc<ServerState>,
-    mut client: Transport,
-    mut target: Transport,
+    client: Transport,
+    target: Transport,
 ) -> io::Result<()> {
     configure_transport(&client, false)?;
     configure_transport(&target, false)?;
     state.proxy_count.fetch_add(1, Ordering::Relaxed);
-    let result =
-        copy_bidirectional_with_sizes(&mut client, &mut target, BUFFER_BYTES, BUFFER_BYTES).await;
+    let result = WRITE_BUDGET.copy_bidirectional(client, target).await;
     state.proxy_count.fetch_sub(1, Ordering::Relaxed);
-    result.map(drop)
+    result
 }
 
 #[cfg(test)]

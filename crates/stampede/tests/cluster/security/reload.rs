@@ -114,3 +114,20 @@ async fn http_body_that_arrives_after_the_revocation_of_its_token_is_refused() {
         assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 401");
     }
 }
+
+#[tokio::test]
+async fn token_is_revoked_although_the_credentials_keep_changing() {
+    let cluster = super::start_secure_cluster().await;
+    let options = cluster.create_client_options(AccessLevel::ReadOnly);
+    let path = cluster.get_options().get_credentials_directory().join("read-only.token");
+    let mut edit_count = 0;
+    wait_until("the token is refused", async || {
+        edit_count += 1;
+        std::fs::write(path.with_extension("new"), format!("replacement-token-{edit_count}"))
+            .unwrap();
+        std::fs::rename(path.with_extension("new"), &path).unwrap();
+        let result = stampede_client::Connection::connect(&options.addresses[0], &options).await;
+        result.is_err_and(|error| error.code == ErrorCode::Unauthenticated)
+    })
+    .await;
+}
