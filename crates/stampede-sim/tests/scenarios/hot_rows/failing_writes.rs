@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use stampede_client::{Commit, ErrorCode, Failure, TransactionOptions};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::principal::{Action, Principal, PrincipalDefinition};
 use stampede_protocol::{Comparison, Row, Scan, ScanPage, Transaction};
 use stampede_sim::{Options, Simulation};
@@ -139,7 +140,7 @@ fn ordered_failure_waits_for_an_earlier_check_of_a_range() {
     assert_eq!(simulation.execute(0, &transaction).unwrap_err().error.operation_index, Some(0));
 }
 
-/// Returns a shop whose client 1 may insert orders but not read them, and a sale of two stock rows.
+/// Returns a shop whose client 1 may insert orders but not read them, and a sale that has an intent on `east`.
 fn create_storefront() -> (Simulation, Transaction) {
     let mut simulation = create_shop();
     let tables = [
@@ -151,12 +152,14 @@ fn create_storefront() -> (Simulation, Transaction) {
     simulation.set_client_principal(1, Principal::intern_definition(definition).unwrap());
     let mut sale = Transaction::new();
     sale.update(("stock", "boots", "east")).add("views", 1);
-    // The most frequent row is the home, so the others have intents.
-    for partition in simulation.list_partitions() {
-        sale.update(("stock", &simulation.find_key(partition))).add("views", 1);
-    }
-    sale.update(("stock", "lamp")).add("views", 1);
+    // The partition of the hottest row is the home, so `east` has intents.
+    let east_partition = PartitionId::from_key(b"boots", simulation.get_options().partition_count);
+    let home_key = simulation.find_key(PartitionId(east_partition.0 ^ 1));
+    (0..2).for_each(|_| _ = sale.update(("stock", &home_key)).add("views", 1));
     simulation.execute(0, &sale).unwrap();
+    let [home, participant] = [PartitionId(east_partition.0 ^ 1), east_partition]
+        .map(|partition| simulation.find_primary(partition).unwrap());
+    simulation.delay_link(home, participant, to_millis(10));
     (simulation, sale)
 }
 
@@ -173,7 +176,7 @@ fn create_checkout(simulation: &mut Simulation, is_duplicate: bool) -> Transacti
     checkout
 }
 
-/// Keeps additions pending on the rows of `sale` for 2 ms.
+/// Starts `sale` repeatedly for 2 ms.
 fn start_sales(simulation: &mut Simulation, sale: &Transaction) {
     for _ in 0..20 {
         simulation.start_transaction(0, sale);
@@ -201,15 +204,21 @@ fn storefront_that_cannot_read_orders_gets_the_row_of_a_busy_sold_out_item() {
 }
 
 #[test]
-fn storefront_that_cannot_read_orders_reports_a_busy_sold_out_item_within_three_attempts() {
+fn storefront_that_cannot_read_orders_reports_a_busy_sold_out_item_within_four_attempts() {
     let (mut simulation, sale) = create_storefront();
     let (checkout, mut reads) = (create_checkout(&mut simulation, false), Transaction::new());
     reads.get(("stock", "lamp"));
+    let mut lamp_sale = Transaction::new();
+    lamp_sale.update(("stock", "lamp")).add("sold", 1);
     for _ in 0..10 {
-        let compute = |simulation: &mut Simulation| start_sales(simulation, &sale);
+        let compute = |simulation: &mut Simulation| {
+            simulation.start_transaction(0, &lamp_sale);
+            start_sales(simulation, &sale);
+        };
         let failure = run_function(&mut simulation, &reads, &checkout, compute).unwrap_err();
         assert_sold_out(&failure);
-        assert!(failure.attempt_count <= 3, "{failure:?}");
+        // An outdated read, an unconfirmed failure, an ordered one without its row, and one with it.
+        assert!(failure.attempt_count <= 4, "{failure:?}");
     }
 }
 
