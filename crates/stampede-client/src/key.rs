@@ -30,12 +30,12 @@ impl PartialEq for IdempotencyKey {
 impl IdempotencyKey {
     /// Returns the address of the key's row in the reserved table.
     pub fn get_row_key(&self) -> RowKey<'_> {
-        if let Some(GeneratedKey { scope: Some(scope), .. }) =
-            GeneratedKey::parse_layout(&self.name)
-            && (self.scope.as_deref().is_none_or(|own| own.is_empty() || own == scope)
-                || self.is_generated())
-        {
-            return (KEY_TABLE, scope, &self.name[..=GeneratedKey::LENGTH]).into();
+        // Release 0.2 takes an extended name for a generated one, and queries this row without a scope.
+        if let Some(GeneratedKey { scope, .. }) = GeneratedKey::parse_layout(&self.name) {
+            return match scope {
+                Some(scope) => (KEY_TABLE, scope, &self.name[..=GeneratedKey::LENGTH]).into(),
+                None => (KEY_TABLE, &self.name).into(),
+            };
         }
         match self.scope.as_deref() {
             None | Some([]) => (KEY_TABLE, &self.name).into(),
