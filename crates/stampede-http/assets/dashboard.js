@@ -18,7 +18,18 @@ const PROBE_INTERVAL_MS = 500;
 const MAX_MIGRATION_COUNT = 10;
 /** Above this number, a server's tile shows only its id. */
 const MAX_DETAILED_SERVER_COUNT = 24;
+/** The page counts as suspended if its timers have not run for this long. */
+const SUSPENSION_DELAY_MS = 2 * POLL_INTERVAL_MS;
+/** The headline shows the first of these kinds that occurred within `HISTORY_MS`. */
+const HEADLINE_KINDS = ["multi_partition", "write", "read"];
+const ACCESS_ERROR_STATUSES = [401, 403];
+const ROLE_DESCRIPTIONS = {
+  standby: "standby: refuses transactions until its promotion",
+  fenced: "fenced for a switchover: refuses transactions",
+};
 
+const emptyMain = document.querySelector("main").cloneNode(true);
+const lastTimesByKind = new Map();
 const samples = { throughput: [], latency: [] };
 const knownRowCounts = new Map();
 const selection = { partitionIndex: null, serverId: null };
@@ -26,10 +37,22 @@ let latestStatus = null;
 let latestStatusTime = null;
 /** The median of the last probes, or NaN if they have failed. */
 let probeMedianMs = NaN;
+let lastActiveTime = Date.now();
 
 const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, Math.ceil(durationMs) + 1));
 const sumField = (items, field) => items.reduce((total, item) => total + item[field], 0);
 const countState = (items, state) => items.filter((item) => item.state === state).length;
+
+/** Removes everything that was read with the current token. */
+function clearPage() {
+  updateChildren(document.querySelector("main"), ...emptyMain.cloneNode(true).childNodes);
+  drawHeatMap(getElement("partition-map"), []);
+  ["role", "balancing"].forEach((id) => (getElement(id).hidden = true));
+  [knownRowCounts, lastTimesByKind].forEach((map) => map.clear());
+  Object.keys(samples).forEach((name) => (samples[name] = []));
+  [latestStatus, probeMedianMs] = [null, NaN];
+  renderCharts();
+}
 
 async function fetchWithToken(path) {
   const token = sessionStorage.getItem("token");
@@ -40,8 +63,8 @@ async function fetchWithToken(path) {
   }
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  getElement("login").hidden = ![401, 403].includes(response.status);
-  if (!response.ok) throw new Error((await response.json()).error.message);
+  getElement("login").hidden = !ACCESS_ERROR_STATUSES.includes(response.status);
+  if (!response.ok) throw Object.assign(new Error((await response.json()).error.message), { status: response.status });
   return response;
 }
 
@@ -53,11 +76,21 @@ async function openProtectedLink(event) {
   tab.location = URL.createObjectURL(new Blob([text], { type: "text/plain;charset=utf-8" }));
 }
 
+/** Interrupts the lines of the charts if the page was suspended since the previous call. */
+function detectSuspension() {
+  if (Date.now() - lastActiveTime > SUSPENSION_DELAY_MS) {
+    Object.values(samples).forEach((series) => series.push({ time: lastActiveTime, values: [] }));
+  }
+  lastActiveTime = Date.now();
+}
+
 function addSample(name, values) {
+  detectSuspension();
   samples[name].push({ time: Date.now(), values });
 }
 
 function renderCharts() {
+  detectSuspension();
   for (const name of Object.keys(samples)) {
     samples[name] = samples[name].filter(({ time }) => time >= Date.now() - HISTORY_MS);
     drawChart(getElement(`${name}-chart`), samples[name]);
@@ -68,12 +101,17 @@ function renderHealth(severity, text) {
   Object.assign(getElement("health"), { className: `badge ${severity}`, textContent: text });
 }
 
-function renderProblems({ problems }) {
+function renderProblems({ problems: allProblems, passive_role }) {
+  // A passive cluster answers every transaction with `unavailable`. An unavailable partition is a separate problem.
+  const problems = allProblems.filter(({ summary }) => !(passive_role && summary.endsWith("fail with unavailable")));
+  getElement("role").hidden = !passive_role;
+  updateChildren(getElement("role"), ROLE_DESCRIPTIONS[passive_role] ?? "");
   const createItem = ({ severity, summary, advice }) =>
     createElement("li", { className: severity }, createElement("strong", {}, summary), createElement("span", {}, advice));
   updateChildren(getElement("problems"), ...problems.map(createItem));
   getElement("problems").hidden = problems.length === 0;
-  renderHealth(problems[0]?.severity ?? "healthy", problems[0]?.summary ?? "healthy");
+  if (problems.length > 0) renderHealth(problems[0].severity, problems[0].summary);
+  else renderHealth(passive_role ? "" : "healthy", passive_role ? "no faults" : "healthy");
 }
 
 /** An unavailable partition keeps its rows, although the status may not know their number. */
@@ -86,9 +124,16 @@ function describeRowCount(partitions) {
   return knownRowCounts.size < partitions.length ? `≥ ${rowCount}` : rowCount;
 }
 
+function selectHeadlineKind(latencies) {
+  latencies.forEach(({ kind }) => lastTimesByKind.set(kind, Date.now()));
+  return HEADLINE_KINDS.find((kind) => lastTimesByKind.get(kind) >= Date.now() - HISTORY_MS);
+}
+
 function renderSummary({ servers, partitions, transactions }) {
   const throughput = sumField(servers, "committed_per_s");
   const [slowest] = transactions.latencies.toSorted((first, second) => second.p50_ms - first.p50_ms);
+  const headlineKind = selectHeadlineKind(transactions.latencies);
+  const headline = transactions.latencies.find(({ kind }) => kind === headlineKind);
   addSample("throughput", [throughput]);
   addSample("latency", [slowest?.p50_ms ?? NaN, slowest?.p99_ms ?? NaN, probeMedianMs]);
   const unavailablePercent = (100 * countState(partitions, "unavailable")) / partitions.length;
@@ -97,8 +142,8 @@ function renderSummary({ servers, partitions, transactions }) {
       ? `Not counted: requests that fail in their clients. All that involve the unavailable ${formatCompact(unavailablePercent)}% of the partitions fail.`
       : "",
     throughput: `${formatCompact(throughput)} tx/s`,
-    "latency-title": slowest ? `Median ${formatKind(slowest.kind)}` : "Latency",
-    latency: slowest ? formatDuration(slowest.p50_ms) : "–",
+    "latency-title": headlineKind ? `Median ${formatKind(headlineKind)}` : "Latency",
+    latency: headline ? formatDuration(headline.p50_ms) : "–",
     "server-count": `${servers.length - countState(servers, "down")} / ${servers.length}`,
     "partition-count": `${countState(partitions, "healthy")} / ${partitions.length}`,
     "row-count-title": countState(partitions, "unavailable") ? "Rows, as last known" : "Rows",
@@ -121,8 +166,8 @@ function describeServer(server) {
 
 function createServerTile(server, isDense) {
   const children = isDense ? [server.id] : describeServer(server).map(([tag, text]) => createElement(tag, {}, text));
-  const onclick = () => updateSelection({ serverId: server.id });
-  const tile = createElement("button", { className: `server ${server.state}`, onclick }, ...children);
+  // `updateChildren` reuses a tile for another server, and copies only its attributes.
+  const tile = createElement("button", { className: `server ${server.state}`, value: server.id }, ...children);
   tile.classList.toggle("bright", server.busy_fraction > 0.55);
   tile.style.background = getHeatColor(server.busy_fraction);
   return tile;
@@ -182,7 +227,8 @@ function renderStatus(status) {
   updateChildren(getElement("hot-rows"), ...status.hot_rows.map((row) => createHotRow(row, status.partitions)));
   updateChildren(getElement("migrations"), ...status.migrations.slice(0, MAX_MIGRATION_COUNT).map(createMigrationRow));
   prependEntries("events", findEvents(latestStatus ?? status, status));
-  getElement("balancing").hidden = !status.is_balancing_paused;
+  // Only the planner reports this setting, and only the planner can change it.
+  if (status.planner !== null) getElement("balancing").hidden = !status.is_balancing_paused;
   [latestStatus, latestStatusTime] = [status, new Date()];
   updateSelection({});
 }
@@ -212,10 +258,13 @@ async function refreshStatus() {
   const staleDelayMs = latestStatus?.planner === null ? NO_PLANNER_STALE_DELAY_MS : STALE_DELAY_MS;
   const staleTimer = setTimeout(markOutdated, staleDelayMs);
   try {
-    renderStatus(await (await fetchWithToken("v1/cluster")).json());
+    const token = sessionStorage.getItem("token");
+    const status = await (await fetchWithToken("v1/cluster")).json();
+    if (token === sessionStorage.getItem("token")) renderStatus(status);
     document.querySelector("main").classList.remove("stale");
     getElement("error").hidden = true;
   } catch (error) {
+    if (ACCESS_ERROR_STATUSES.includes(error.status)) clearPage();
     Object.assign(getElement("error"), { hidden: false, textContent: `The status cannot be read: ${error.message}` });
     markStale("critical", "disconnected");
   }
@@ -225,7 +274,10 @@ async function refreshStatus() {
 
 /** The servers' own latencies omit the time that a request waits in the socket of a stalled one. */
 async function refreshProbeLatency() {
-  const latency = await fetchWithToken("v1/latency").then((response) => response.json()).catch(() => null);
+  // A passive cluster would refuse the probes, and count them as failed requests.
+  const isServing = () => latestStatus !== null && !latestStatus.passive_role;
+  const result = isServing() ? await fetchWithToken("v1/latency").then((response) => response.json()).catch(() => null) : null;
+  const latency = isServing() ? result : null;
   probeMedianMs = latency?.median_ms ?? NaN;
   const describeLatency = ({ median_ms, max_ms, failed_count, probe_count }) =>
     `Reads as a client sees them: median ${formatDuration(median_ms)}, slowest ${formatDuration(max_ms)}, ${failed_count} of ${probe_count} failed`;
@@ -243,6 +295,11 @@ getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());
   event.target.reset();
+  clearPage();
+});
+getElement("servers").addEventListener("click", (event) => {
+  const tile = event.target.closest("button");
+  if (tile) updateSelection({ serverId: Number(tile.value) });
 });
 for (const type of ["pointermove", "pointerdown"]) {
   getElement("partition-map").addEventListener(type, (event) => {
