@@ -13,7 +13,7 @@ use tokio::io::AsyncReadExt;
 use tokio::process::Command;
 
 use super::{define_feed, drain_feed};
-use crate::harness::{TestCluster, create_increment, run_command};
+use crate::harness::{TestCluster, create_increment, run_command, wait_until};
 
 async fn put_large_row(client: &Client, key: &str) {
     let mut put = Transaction::new();
@@ -85,7 +85,11 @@ async fn accepted_loss_is_reported() {
     for _ in 0..70 {
         put_large_row(&client, "key").await;
     }
-    let lost_count = client.list_feeds().await.unwrap()[0].lost_count;
+    // A timer drops the changes after their commits, until the excess is at most 64 MiB.
+    let fetch_status = async || client.list_feeds().await.unwrap().remove(0);
+    wait_until("the excess is dropped", async || fetch_status().await.backlog_bytes <= 64 << 20)
+        .await;
+    let lost_count = fetch_status().await.lost_count;
     let address = &cluster.get_addresses()[0];
     let output =
         run_command(&["feed", "read", "slow", "--accept-lost-changes", "--cluster", address]).await;
