@@ -84,7 +84,7 @@ fn small_data_gets_a_log_of_about_five_times_its_size() {
 #[test]
 fn checkpoint_of_a_partition_that_takes_all_writes_completes() {
     // Its previous checkpoint is needed until the next one ends.
-    assert!(count_cycles_under_load(1, 10, 6.0) >= OVERWRITE_COUNT / 4);
+    assert!(count_cycles_under_load(1, 10, 6.0) >= OVERWRITE_COUNT / 2);
 }
 
 fn is_image_end(message: &Message) -> bool {

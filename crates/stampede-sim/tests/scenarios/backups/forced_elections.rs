@@ -204,6 +204,17 @@ fn barrier_keeps_a_joint_configuration() {
     simulation.audit();
 }
 
+#[test]
+fn power_cut_during_a_move_and_one_lost_disk_need_no_lossy_recovery() {
+    let (mut simulation, [_, erased, _]) = enter_joint_configuration();
+    let servers = simulation.list_servers();
+    restart_only(&mut simulation, &[]);
+    simulation.damage_disk(erased, DiskDamage::Erase);
+    restart_only(&mut simulation, &servers);
+    let remedy = Recovery::plan(&simulation, HOME, &servers).unwrap().remedy;
+    assert_eq!(remedy, Remedy::TrustDisks);
+}
+
 /// Returns the servers that hold no copy of `HOME`.
 fn list_spare_servers(simulation: &Simulation) -> Vec<ServerId> {
     let members = simulation.get_members(HOME);
