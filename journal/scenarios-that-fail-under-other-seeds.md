@@ -25,7 +25,10 @@ One showed [a bug](draining-queue-caused-elections.md). In these, the test was w
 
 **A failed attempt.** Ending a client's long samples early, as a server does, was meant to show an overload sooner. The refusals fell to between 3,400 and 5,200 instead.
 
-These were not traced, and their bounds are unchanged:
+`accepted_loss_is_reported`, on real processes, failed once, and its message was lost. It read a feed's `lost_count` just after the last commit, but a timer drops the changes later. It now waits until
+the excess is dropped. That race comes from reading the code, and was not reproduced.
+
+These were not traced, and their bounds are unchanged. After the fixes above, the first and the last passed at offsets 1 to 24:
 
 | Scenario | Offsets | Result |
 |---|---|---|

@@ -209,6 +209,22 @@ fn move_does_not_duplicate_a_diverged_copy() {
     }
 }
 
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the move has kept a diverged copy")]
+fn move_leaves_no_diverged_copy() {
+    for member_index in 0..3 {
+        let mut simulation = create_loaded_cluster(Options::new(1, 4));
+        let server = simulation.get_members(HOME)[member_index];
+        add_record(&mut simulation, server, 0, b"value");
+        simulation.migrate(HOME, simulation.find_spare_server(HOME));
+        let outcome = compare_copies(&mut simulation);
+        assert_eq!(outcome, ComparisonOutcome::Equal, "the move has kept a diverged copy");
+        simulation.audit();
+        assert_eq!(count_diverged_copies(&simulation), 0, "server {server}");
+    }
+}
+
 #[test]
 fn move_that_cannot_copy_the_replaced_member_does_not_duplicate_a_diverged_copy() {
     for member_index in 0..3 {

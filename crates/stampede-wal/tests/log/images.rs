@@ -138,7 +138,7 @@ fn count_damaged_partitions(disk: &MemoryFileSystem, expected: &Contents) -> usi
 fn any_flipped_bit_costs_at_most_one_partition_and_is_then_reported() {
     let ((original, _, expected), mut damaged_count) = (create_disk(), 0);
     for name in original.list_files().unwrap() {
-        for offset in (0..original.get_file_length(&name).unwrap() as usize).step_by(29) {
+        for offset in (0..original.get_file_length(&name).unwrap() as usize).step_by(3) {
             let disk = original.duplicate();
             disk.edit_file(&name, |content| content[offset] ^= 1 << (offset % 8)).unwrap();
             let count = count_damaged_partitions(&disk, &expected);
@@ -146,7 +146,7 @@ fn any_flipped_bit_costs_at_most_one_partition_and_is_then_reported() {
             damaged_count += count;
         }
     }
-    assert!(damaged_count > 700, "damaged_count={damaged_count}");
+    assert!(damaged_count > 7000, "damaged_count={damaged_count}");
 }
 
 #[test]

@@ -43,12 +43,12 @@ fn restart_model(model: Model, disk: &MemoryFileSystem, seed: u64) -> Model {
 fn log_continues_and_restarts_when_the_file_system_fills_at_any_point() {
     // The largest batches take almost half of a segment.
     for (record_count, batch_length) in [(0, 4), (3, 4), (8, 30), (56, 4), (56, 30)] {
-        for step_count in (1..200).step_by(7) {
+        for step_count in 1..200 {
             let disk = MemoryFileSystem::new(step_count as u64);
             let mut model = Model::open(&disk, 0).unwrap();
             run_steps(&mut model, step_count, record_count, batch_length, AMPLE_BYTES);
             disk.set_out_of_space(true);
-            for restart_index in 1..6 {
+            for restart_index in 0..6 {
                 run_steps(
                     &mut model,
                     step_count * restart_index % 23,
