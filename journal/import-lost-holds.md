@@ -15,10 +15,14 @@ The import then writes the updated rows again, and sets the real lifetimes. That
 The first version of this fix set the lifetime by writing the whole hold again. That brought back a hold which a payment had deleted in between, so its units were both sold and returned
 (`hold_that_is_paid_during_the_import_is_not_written_again`). It also counted each write of a hold as a record in its error message.
 
-One transaction for each stock row and its holds would need no provisional lifetime, but a row can have more holds than a transaction has operations.
+A model tester then found three faults of writing twice: the second write gave a lifetime to a hold that a client had made permanent, its condition needed `read`, and the second
+write of the stock row undid the checkouts in between, as it did in 0.2.0. So one transaction now writes the holds of a key and the rows that they update, and the check of a file finds those rows in advance
+(`import_of_a_file_undoes_no_write_to_a_hold_or_its_stock_row`, `import_of_holds_needs_no_read`).
+
+**Limit.** The three steps remain for a key whose rows exceed one transaction, and with them the first two faults. A pipe cannot be read in advance, so its stock rows are still written twice.
 
 An import that failed after some writes also exited with 4, which says that nothing was written. It now exits with 1.
 
-**Cost.** Each hold is written twice, where it was deleted and written. After an interruption in that step, holds live up to an hour longer, unless the import is repeated.
+**Cost.** Each hold of such a key is written twice, where it was deleted and written. After an interruption in that step, holds live up to an hour longer, unless the import is repeated.
 
 **Tests.** `import_that_is_denied_keeps_the_stored_holds`, and `data_commands::import_holds`.

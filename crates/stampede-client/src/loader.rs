@@ -110,6 +110,23 @@ impl Loader {
         Ok(())
     }
 
+    /// Like [`Self::add`], but one transaction executes all `operations`, unless the server finds it too large.
+    /// They must share a partition key, and number at most [`MAX_OPERATION_COUNT`].
+    #[doc(hidden)]
+    pub async fn add_in_one_batch(&mut self, operations: &Transaction) -> Result<(), Error> {
+        let Some(first) = operations.iterate().next() else { return Ok(()) };
+        let index = usize::from(PartitionId::from_key(first.key, self.partitions.len() as u16).0);
+        let queued_count = self.partitions[index].batch.get_operation_count();
+        if queued_count + operations.get_operation_count() > MAX_OPERATION_COUNT {
+            self.send_batch(index).await?;
+        }
+        let mut is_full = false;
+        for operation in operations.iterate() {
+            is_full |= self.push_operation(&operation).is_some();
+        }
+        if is_full { self.send_batch(index).await } else { Ok(()) }
+    }
+
     /// Sends the remaining operations and waits for every batch. Returns the number of operations.
     pub async fn finish(&mut self) -> Result<u64, Error> {
         for index in 0..self.partitions.len() {
@@ -214,8 +231,9 @@ async fn execute_batch(
                     && batch.get_operation_count() > 1 =>
             {
                 let mut halves = [Transaction::new(), Transaction::new()];
+                let split_index = find_split_index(batch);
                 for (index, operation) in batch.iterate().enumerate() {
-                    halves[2 * index / batch.get_operation_count()].push(&operation);
+                    halves[usize::from(index >= split_index)].push(&operation);
                 }
                 for half in &halves {
                     Box::pin(execute_batch(client, half, row_check, skips_failed_conditions))
@@ -227,6 +245,15 @@ async fn execute_batch(
             Err(failure) => return Err(failure.error),
         }
     }
+}
+
+/// Returns the index nearest to the middle of `batch` at which the partition key changes, or else the middle.
+fn find_split_index(batch: &Transaction) -> usize {
+    let middle = batch.get_operation_count() / 2;
+    let pairs = batch.iterate().zip(batch.iterate().enumerate().skip(1));
+    let indexes =
+        pairs.filter_map(|(previous, (index, next))| (previous.key != next.key).then_some(index));
+    indexes.min_by_key(|index| index.abs_diff(middle)).unwrap_or(middle)
 }
 
 fn create_gets(batch: &Transaction) -> Transaction {

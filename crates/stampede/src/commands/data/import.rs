@@ -27,7 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
-use self::deferred_rows::DeferredRows;
+use self::deferred_rows::{DeferredRows, UpdatedRows};
 use self::key_expiry::KeyExpiry;
 use self::pipe_copy::PipeCopy;
 use self::stored_expiry::check_no_row_expires;
@@ -110,7 +110,7 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
     let client = if arguments.dry_run { None } else { Some(arguments.cluster.connect().await?) };
     let source = block_in_place(|| RowSource::open(arguments))?;
     let mode = arguments.get_write_mode(&source);
-    let mut counts = KeyCounts::default();
+    let (mut counts, mut updated_rows) = (KeyCounts::default(), UpdatedRows::default());
     if source.length.is_some() || arguments.dry_run {
         let comparison_client = match &client {
             _ if mode != WriteMode::Checked => None,
@@ -123,16 +123,26 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
             }
             None => Some(arguments.cluster.connect().await?),
         };
-        counts = check_rows(&source, arguments.table.as_deref().zip(comparison_client))
-            .await
-            .context("no row was written")?;
+        counts = check_rows(
+            &source,
+            arguments.table.as_deref().zip(comparison_client),
+            &mut updated_rows,
+        )
+        .await
+        .context("no row was written")?;
     }
     if let Some(client) = client {
         let is_checked = source.length.is_some();
         let mut loader = Loader::new(client.clone()).await?;
-        let key_counter = (!is_checked).then(KeyCounter::default);
-        let loaded =
-            load_rows(source, mode, key_counter, !arguments.keep_keys, &client, &mut loader).await;
+        let loaded = load_rows(
+            source,
+            mode,
+            is_checked.then_some(updated_rows),
+            !arguments.keep_keys,
+            &client,
+            &mut loader,
+        )
+        .await;
         let loaded_counts = loaded.with_context(|| {
             PartialWrite(format!(
                 "stopped after writing at least {} records",
@@ -150,11 +160,17 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
 async fn check_rows(
     source: &RowSource,
     comparison: Option<(&str, Client)>,
+    updated_rows: &mut UpdatedRows,
 ) -> anyhow::Result<KeyCounts> {
     let bar = create_progress_bar("checking", source.length);
     let key_counter = Some(KeyCounter::default());
     let Some((table, client)) = comparison else {
-        return block_in_place(|| source.read_rows(&bar, key_counter, |_| true));
+        return block_in_place(|| {
+            source.read_rows(&bar, key_counter, |put| {
+                put.iterate().for_each(|put| updated_rows.add_updates(&put));
+                true
+            })
+        });
     };
     let mut loader = Loader::new_dry_run(client.clone(), check_no_field_is_removed).await?;
     let (partition_count, mut partitions) = (client.get_partition_count().await?, BTreeSet::new());
@@ -200,11 +216,11 @@ fn print_counts(arguments: &Arguments, mode: WriteMode, counts: KeyCounts) -> an
     print_line(format!("{verb} {} rows", HumanCount(row_count)))
 }
 
-/// If a line is invalid, every row before it is written.
+/// If a line is invalid, every row before it is written. `updated_rows` is `None` unless the input was checked.
 async fn load_rows(
     source: RowSource,
     mode: WriteMode,
-    key_counter: Option<KeyCounter>,
+    updated_rows: Option<UpdatedRows>,
     expires_keys: bool,
     client: &Client,
     loader: &mut Loader,
@@ -212,11 +228,13 @@ async fn load_rows(
     let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
     let bar = create_progress_bar("importing", source.length);
     let parser_bar = bar.clone();
+    let key_counter = updated_rows.is_none().then(KeyCounter::default);
     let (is_export, modification_time) = (Arc::clone(&source.is_export), source.modification_time);
     let start_expiry =
         || KeyExpiry::start(client, is_export.get() == Some(&true), modification_time);
     let parser = spawn_blocking(move || {
-        let (mut chunk, mut deferred_rows) = (Transaction::new(), DeferredRows::new(mode));
+        let (mut chunk, mut deferred_rows) =
+            (Transaction::new(), DeferredRows::new(mode, updated_rows));
         let result = source.read_rows(&parser_bar, key_counter, |put| {
             put.iterate().for_each(|operation| deferred_rows.route_put(&operation, &mut chunk));
             chunk.as_bytes().len() < CHUNK_BYTES
@@ -239,7 +257,7 @@ async fn load_rows(
         if expires_keys && expiry.is_none() {
             expiry = Some(start_expiry().await?);
         }
-        deferred_rows.write_rows(source, client, loader).await?;
+        deferred_rows.write_rows(source, client).await?;
     }
     let end_time = Instant::now();
     loader.finish().await?;

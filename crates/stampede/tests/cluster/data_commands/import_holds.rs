@@ -101,3 +101,29 @@ async fn hold_that_is_paid_during_the_import_is_not_written_again() {
     let other_hold = run_line(&cluster, "scan-table pad00").await.into_json();
     assert!(other_hold["ttl_ms"].as_u64().unwrap() <= 600_000);
 }
+
+#[tokio::test]
+async fn import_of_a_file_undoes_no_write_to_a_hold_or_its_stock_row() {
+    let cluster = TestCluster::start().await;
+    let (client, file) = (cluster.connect().await, tempfile::NamedTempFile::new().unwrap());
+    let stock = json!({"table": "stock", "key": "lamp", "row": {"available": 1}});
+    let mut lines = format!("{stock}\n{}", create_hold("holds", json!({}), 600_000, "stock"));
+    // These would separate two writes of the stock row.
+    for index in 0..200 {
+        let row = json!({"padding": "x".repeat(70_000)});
+        lines += &format!("{}\n", json!({"table": "pad", "key": index.to_string(), "row": row}));
+    }
+    std::fs::write(&file, lines).unwrap();
+    let (mut checkout, mut payment) = (Transaction::new(), Transaction::new());
+    checkout.update(("stock", "lamp")).add("available", -1).if_exists(true);
+    payment.put(("holds", "lamp"), &Row::new().with("state", "paid")).if_exists(true);
+    let import = format!("import {} --keep-keys", file.path().display());
+    tokio::join!(
+        async { run_line(&cluster, &import).await.into_stdout() },
+        async { while client.execute(&checkout).await.is_err() {} },
+        async { while client.execute(&payment).await.is_err() {} },
+    );
+    assert_eq!(read_row(&cluster, "stock").await, json!({"available": 0}));
+    let hold = run_line(&cluster, "scan-table holds").await.into_json();
+    assert!(hold["row"]["state"] == "paid" && hold["ttl_ms"].is_null(), "{hold}");
+}

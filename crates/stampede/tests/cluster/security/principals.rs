@@ -261,3 +261,22 @@ async fn principal_that_only_deletes_cannot_keep_a_key_for_years_over_http() {
         assert_eq!(http.post("/v1/transactions/status", query).await.0, expected);
     }
 }
+
+#[tokio::test]
+async fn import_of_holds_needs_no_read() {
+    let mut cluster = start_cluster().await;
+    let directory = cluster.get_options().get_credentials_directory();
+    let token = get_token(&cluster, "importer");
+    let tables = "tables.holds = ['write']\ntables.stock = ['write']";
+    let importer = format!("[importer]\ntokens = ['{token}']\n{tables}\n");
+    fs::write(directory.join(PRINCIPALS_FILE), importer).unwrap();
+    reload_servers(&mut cluster, "credentials reloaded").await;
+    let update = json!({"op": "update", "table": "stock", "key": "boots", "add": {"available": 1}});
+    let hold =
+        json!({"table": "holds", "key": "boots", "row": {}, "ttl_ms": 1, "on_expire": [update]});
+    let path = directory.join("holds.jsonl");
+    fs::write(&path, hold.to_string()).unwrap();
+    let import = ["import", path.to_str().unwrap(), "--keep-keys"];
+    wait_until("the import succeeds", async || run_as(&cluster, "importer", &import).await.is_ok())
+        .await;
+}

@@ -1,9 +1,11 @@
-//! The rows with `on_expire`, which an import writes last.
+//! The rows with `on_expire`, which an import writes last, together with the rows that they update.
 //!
 //! One that expired before the import had written the rows of its updates would lose those updates. One
-//! that an earlier import has left may expire after that, and would then apply twice. So the import writes
-//! these rows with a lifetime that outlasts it, writes the rows of their updates again, and only then sets the
-//! real lifetimes. It deletes nothing, so their updates still apply if it fails in between.
+//! that an earlier import has left may expire after that, and would then apply twice. All of these rows share a
+//! partition key, so one transaction writes them.
+//!
+//! If a key has too many for that, the import writes them with a lifetime that outlasts it, then the rows of their
+//! updates, and only then sets the real lifetimes. It deletes nothing, so their updates still apply after a failure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -11,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use indicatif::ProgressBar;
 use stampede_client::{Client, Loader, Operation, Transaction};
+use stampede_protocol::limits::{MAX_OPERATION_COUNT, MAX_ROW_BYTES};
 use stampede_protocol::operation::ExpiryUpdate;
 use tokio::task::block_in_place;
 
@@ -19,73 +22,110 @@ use super::write_mode::WriteMode;
 
 /// The least lifetime of a deferred row until its real one is set.
 const PROVISIONAL_TTL: Duration = Duration::from_secs(3600);
+/// The most bytes of one key's writes that are sent as one transaction.
+const MAX_ATOMIC_BYTES: usize = MAX_ROW_BYTES;
+
+/// The rows that an `on_expire` of the input updates: their tables and sort keys, by partition key.
+#[derive(Default)]
+pub struct UpdatedRows(BTreeMap<Vec<u8>, BTreeSet<RowName>>);
+
+type RowName = (Vec<u8>, Vec<u8>);
+
+impl UpdatedRows {
+    pub fn add_updates(&mut self, put: &Operation) {
+        for update in ExpiryUpdate::iterate(put.get_on_expire().unwrap_or_default()) {
+            let name = (update.table.to_vec(), update.get_sort_key().unwrap_or_default().to_vec());
+            self.0.entry(put.key.to_vec()).or_default().insert(name);
+        }
+    }
+
+    fn contains_row(&self, put: &Operation) -> bool {
+        let names = self.0.get(put.key);
+        names.is_some_and(|names| names.contains(&(put.table.to_vec(), put.sort_key.to_vec())))
+    }
+}
 
 /// The records of the rows with `on_expire`.
 pub struct DeferredRows {
     mode: WriteMode,
-    /// The `put`s of each deferred row, by group and sort key.
-    rows: BTreeMap<(Vec<u8>, Vec<u8>), Transaction>,
+    /// The `put`s of each deferred row, by partition key and then by table and sort key.
+    rows: BTreeMap<Vec<u8>, BTreeMap<RowName, Transaction>>,
+    updated_rows: UpdatedRows,
+    /// Whether `updated_rows` covers the whole input. Otherwise such rows are written at once, and again at the end.
+    is_checked: bool,
     record_count: u64,
 }
 
 impl DeferredRows {
-    pub fn new(mode: WriteMode) -> Self {
-        Self { mode, rows: BTreeMap::new(), record_count: 0 }
+    /// `updated_rows` is `None` for input that was not read in advance.
+    pub fn new(mode: WriteMode, updated_rows: Option<UpdatedRows>) -> Self {
+        let (is_checked, updated_rows) = (updated_rows.is_some(), updated_rows.unwrap_or_default());
+        Self { mode, rows: BTreeMap::new(), updated_rows, is_checked, record_count: 0 }
     }
 
     /// Defers `put`, or appends it to `chunk`. It replaces or follows the deferred records of its row.
     pub fn route_put(&mut self, put: &Operation, chunk: &mut Transaction) {
         self.record_count += 1;
         let has_on_expire = put.get_on_expire().is_some();
-        if !has_on_expire && self.rows.is_empty() {
-            return chunk.push(put);
+        if has_on_expire || self.rows.contains_key(put.key) {
+            self.updated_rows.add_updates(put);
+            let rows = self.rows.entry(put.key.to_vec()).or_default();
+            let name = (put.table.to_vec(), put.sort_key.to_vec());
+            if self.mode == WriteMode::Replace {
+                rows.remove(&name);
+            }
+            if has_on_expire || rows.contains_key(&name) {
+                return rows.entry(name).or_default().push(put);
+            }
         }
-        let key = (put.group.to_vec(), put.sort_key.to_vec());
-        if self.mode == WriteMode::Replace {
-            self.rows.remove(&key);
+        if !(self.is_checked && self.updated_rows.contains_row(put)) {
+            chunk.push(put);
         }
-        let is_deferred = has_on_expire || self.rows.contains_key(&key);
-        if is_deferred { self.rows.entry(key).or_default() } else { chunk }.push(put);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
+        self.rows.is_empty() && self.updated_rows.0.is_empty()
     }
 
-    /// Writes the deferred rows, once `loader` has finished the other rows that were read from `source`.
-    /// `loader` gets only the first write of each record, so its count remains one of records.
-    pub async fn write_rows(
-        self,
-        source: RowSource,
-        client: &Client,
-        loader: &mut Loader,
-    ) -> anyhow::Result<()> {
-        let (started_at, mut writes) = (Instant::now(), Transaction::new());
-        for put in self.iterate_puts() {
-            writes.clear();
-            self.append_provisional_write(&put, &mut writes);
-            loader.add(&writes).await?;
-        }
-        loader.finish().await?;
-
-        let updated_rows = BTreeSet::from_iter(self.iterate_puts().flat_map(|put| {
-            let updates = ExpiryUpdate::iterate(put.get_on_expire().unwrap_or_default());
-            updates.map(move |update| (update.table, put.key, update.get_sort_key()))
-        }));
-        let is_updated =
-            |put: &Operation| updated_rows.contains(&(put.table, put.key, Some(put.sort_key)));
-        let rewrites = block_in_place(|| self.collect_rewrites(source, is_updated))?;
+    /// Writes the deferred rows, once the other rows that were read from `source` are written.
+    pub async fn write_rows(self, source: RowSource, client: &Client) -> anyhow::Result<()> {
         let mut loader = Loader::new_skipping_failed_conditions(client.clone()).await?;
-        loader.add(&rewrites).await?;
-        loader.finish().await?;
-        for put in self.iterate_puts() {
-            writes.clear();
-            if let Some(ttl_ms) = put.ttl_ms {
-                // An expiry or another client may have changed the row, and a payment may have deleted it.
-                let table = String::from_utf8_lossy(put.table);
-                writes.update((&*table, put.key, put.sort_key)).set_ttl_ms(ttl_ms).if_exists(true);
+        let updated_puts = match block_in_place(|| self.collect_updated_puts(source)) {
+            Ok(updated_puts) => updated_puts,
+            Err(error) if self.is_checked => return Err(error),
+            Err(error) => {
+                // The updated rows are written, and would otherwise never get their updates.
+                let puts = self.rows.keys().flat_map(|key| self.iterate_puts(key));
+                self.write_provisionally(puts, &mut loader).await?;
+                return Err(error);
             }
-            loader.add(&writes).await?;
+        };
+        let iterate_updated =
+            |key| updated_puts.get(key).into_iter().flat_map(Transaction::iterate);
+        let mut large_keys = Vec::new();
+        for key in BTreeSet::from_iter(self.rows.keys().chain(updated_puts.keys())) {
+            let mut writes = Transaction::new();
+            let other_puts =
+                self.iterate_puts(key).filter(|put| !self.updated_rows.contains_row(put));
+            let fits = iterate_updated(key).chain(other_puts).all(|put| {
+                self.mode.append_write(&put, put.ttl_ms, &mut writes);
+                writes.as_bytes().len() <= MAX_ATOMIC_BYTES
+                    && writes.get_operation_count() <= MAX_OPERATION_COUNT
+            });
+            if fits { loader.add_in_one_batch(&writes).await? } else { large_keys.push(key) }
+        }
+
+        let started_at = Instant::now();
+        let iterate_deferred = || large_keys.iter().flat_map(|key| self.iterate_puts(key));
+        self.write_provisionally(iterate_deferred(), &mut loader).await?;
+        let updated = large_keys.iter().flat_map(|key| iterate_updated(key));
+        self.write_provisionally(updated, &mut loader).await?;
+        for put in iterate_deferred() {
+            let Some(ttl_ms) = put.ttl_ms else { continue };
+            // An expiry or another client may have changed the row, and a payment may have deleted it.
+            let (table, mut write) = (String::from_utf8_lossy(put.table), Transaction::new());
+            write.update((&*table, put.key, put.sort_key)).set_ttl_ms(ttl_ms).if_exists(true);
+            loader.add(&write).await?;
         }
         loader.finish().await?;
         ensure!(
@@ -96,34 +136,48 @@ impl DeferredRows {
         Ok(())
     }
 
-    fn iterate_puts(&self) -> impl Iterator<Item = Operation<'_>> {
-        self.rows.values().flat_map(Transaction::iterate)
+    fn iterate_puts<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Operation<'a>> + use<'a> {
+        self.rows.get(key).into_iter().flat_map(BTreeMap::values).flat_map(Transaction::iterate)
     }
 
-    fn append_provisional_write(&self, put: &Operation, writes: &mut Transaction) {
-        let ttl_ms = put.ttl_ms.map(|ttl_ms| ttl_ms.max(PROVISIONAL_TTL.as_millis() as u64));
-        self.mode.append_write(put, ttl_ms, writes);
+    /// Writes `puts`. A deferred row, and any record with `on_expire`, gets a provisional lifetime.
+    async fn write_provisionally(
+        &self,
+        puts: impl Iterator<Item = Operation<'_>>,
+        loader: &mut Loader,
+    ) -> anyhow::Result<()> {
+        for put in puts {
+            let name = (put.table.to_vec(), put.sort_key.to_vec());
+            let is_provisional = put.get_on_expire().is_some()
+                || self.rows.get(put.key).is_some_and(|rows| rows.contains_key(&name));
+            let min_ttl_ms = if is_provisional { PROVISIONAL_TTL.as_millis() as u64 } else { 0 };
+            let mut write = Transaction::new();
+            self.mode.append_write(
+                &put,
+                put.ttl_ms.map(|ttl_ms| ttl_ms.max(min_ttl_ms)),
+                &mut write,
+            );
+            loader.add(&write).await?;
+        }
+        loader.finish().await?;
+        Ok(())
     }
 
-    /// Returns the writes of the records for which `is_updated` holds.
-    fn collect_rewrites(
+    /// Returns the records of the updated rows, by partition key and in the order of the input.
+    fn collect_updated_puts(
         &self,
         source: RowSource,
-        is_updated: impl Fn(&Operation) -> bool,
-    ) -> anyhow::Result<Transaction> {
-        let (mut writes, mut remaining_count) = (Transaction::new(), self.record_count);
+    ) -> anyhow::Result<BTreeMap<Vec<u8>, Transaction>> {
+        let (mut puts, mut remaining_count) =
+            (BTreeMap::<_, Transaction>::new(), self.record_count);
         source.into_repeatable()?.read_rows(&ProgressBar::hidden(), None, |record| {
-            for put in record.iterate().filter(&is_updated) {
-                if self.rows.contains_key(&(put.group.to_vec(), put.sort_key.to_vec())) {
-                    self.append_provisional_write(&put, &mut writes);
-                } else if put.get_on_expire().is_none() {
-                    self.mode.append_write(&put, put.ttl_ms, &mut writes);
-                }
+            for put in record.iterate().filter(|put| self.updated_rows.contains_row(put)) {
+                puts.entry(put.key.to_vec()).or_default().push(&put);
             }
             // The next line may be the invalid one that has ended the import.
-            remaining_count -= 1;
+            remaining_count = remaining_count.saturating_sub(1);
             remaining_count > 0
         })?;
-        Ok(writes)
+        Ok(puts)
     }
 }
