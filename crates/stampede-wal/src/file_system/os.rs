@@ -89,7 +89,7 @@ fn read_blocks(
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok(read_bytes) => offset += read_bytes,
             Err(error)
-                if Errno::from_io_error(&error) != Some(Errno::IO)
+                if !is_block_error(&error)
                     || parse_segment_name(name).is_none()
                     || unreadable_count == MAX_UNREADABLE_BLOCK_COUNT =>
             {
@@ -103,6 +103,15 @@ fn read_blocks(
         }
     }
     Ok(())
+}
+
+/// Returns whether `error` concerns the blocks that were read. Direct I/O passes on the block layer's code
+/// for a medium or a protection error, and a file system has its own for a failed checksum or mapping.
+fn is_block_error(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::NODATA | Errno::ILSEQ | Errno::BADMSG | Errno::UCLEAN)
+    )
 }
 
 impl FileSystem for OsFileSystem {
@@ -195,6 +204,17 @@ impl BlockFile for File {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn medium_error_damages_a_block_and_a_lack_of_memory_does_not() {
+        for (errno, is_damage) in
+            [(Errno::NODATA, true), (Errno::ILSEQ, true), (Errno::NOMEM, false)]
+        {
+            let mut buffer = vec![1; MAX_BLOCK_BYTES];
+            let result = read_blocks("wal-000001.log", &mut buffer, 1, |_, _| Err(errno.into()));
+            assert_eq!((result.is_ok(), buffer[0] == 0), (is_damage, is_damage), "{errno}");
+        }
+    }
 
     #[test]
     fn few_unreadable_blocks_become_zeros_and_many_are_an_error() {
