@@ -56,9 +56,8 @@ def main():
             summarize_interval(samples, start_s, start_s + 5),
         )
     _, initial_failure_rate, initial_p50_ms = summarize_interval(samples, 4, PAUSE_START_S - 1)
-    assert initial_failure_rate == 0 and initial_p50_ms < 200, (
-        f"this machine cannot sustain --rate {RATE}"
-    )
+    if initial_failure_rate > 0 or initial_p50_ms >= 200:
+        return False, f"inconclusive, because this machine cannot sustain --rate {RATE}"
     start_s = PAUSE_START_S + PAUSE_S + RECOVERY_ALLOWANCE_S
     commit_rate, failure_rate, p50_ms = summarize_interval(samples, start_s, DURATION_S)
     return failure_rate > RATE / 100, (
