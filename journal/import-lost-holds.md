@@ -19,7 +19,8 @@ A model tester then found three faults of writing twice: the second write gave a
 write of the stock row undid the checkouts in between, as it did in 0.2.0. So one transaction now writes the holds of a key and the rows that they update, and the check of a file finds those rows in advance
 (`import_of_a_file_undoes_no_write_to_a_hold_or_its_stock_row`, `import_of_holds_needs_no_read`).
 
-**Limit.** The three steps remain for a key whose rows exceed one transaction, and with them the first two faults. A pipe cannot be read in advance, so its stock rows are still written twice.
+**Limit.** A key whose rows exceed one transaction needs `read`. If none of its holds is stored, each is written once, after the stock
+(`payment_outlasts_an_import_of_more_holds_than_one_transaction_takes`). Otherwise the three steps remain, and with them the first fault. A pipe cannot be read in advance, so its stock rows are still written twice.
 
 An import that failed after some writes also exited with 4, which says that nothing was written. It now exits with 1.
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use stampede_client::{Row, Transaction};
+use stampede_client::{Comparison, Row, Transaction};
 
 use super::{run_line, run_with_input};
 use crate::harness::{TestCluster, wait_until};
@@ -126,4 +126,39 @@ async fn import_of_a_file_undoes_no_write_to_a_hold_or_its_stock_row() {
     assert_eq!(read_row(&cluster, "stock").await, json!({"available": 0}));
     let hold = run_line(&cluster, "scan-table holds").await.into_json();
     assert!(hold["row"]["state"] == "paid" && hold["ttl_ms"].is_null(), "{hold}");
+}
+
+#[tokio::test]
+async fn payment_outlasts_an_import_of_more_holds_than_one_transaction_takes() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let create_lines = |ttl_ms| {
+        let padding = (0..30).map(|index| {
+            let row = json!({"padding": "x".repeat(100_000)});
+            create_hold(&format!("pad{index:02}"), row, ttl_ms, "warehouse")
+        });
+        create_hold("holds", json!({"ttl_ms": ttl_ms}), ttl_ms, "stock")
+            + &String::from_iter(padding)
+    };
+    // The first import finds no rows, and the second finds them all.
+    let (mut confirmation, mut deletion) = (Transaction::new(), Transaction::new());
+    confirmation.put(("holds", "lamp"), &Row::new().with("ttl_ms", 0)).if_exists(true);
+    deletion.delete(("holds", "lamp")).if_field("ttl_ms", Comparison::Gte, 1);
+    for (payment, ttl_ms, expected_count) in [(confirmation, 900_000, 1), (deletion, 600_000, 0)] {
+        let lines = create_lines(ttl_ms);
+        tokio::join!(
+            async { run_with_input(&cluster, "import - --keep-keys", &lines).await.into_stdout() },
+            async { while client.execute(&payment).await.is_err() {} },
+        );
+        let holds = run_line(&cluster, "scan-table holds").await.into_stdout();
+        assert_eq!(holds.lines().count(), expected_count, "{holds}");
+        assert!(
+            holds
+                .lines()
+                .all(|line| serde_json::from_str::<Value>(line).unwrap()["ttl_ms"].is_null()),
+            "{holds}"
+        );
+        let other_hold = run_line(&cluster, "scan-table pad00").await.into_json();
+        assert!(other_hold["ttl_ms"].as_u64().unwrap() <= ttl_ms);
+    }
 }

@@ -4,15 +4,16 @@
 //! that an earlier import has left may expire after that, and would then apply twice. All of these rows share a
 //! partition key, so one transaction writes them.
 //!
-//! If a key has too many for that, the import writes them with a lifetime that outlasts it, then the rows of their
-//! updates, and only then sets the real lifetimes. It deletes nothing, so their updates still apply after a failure.
+//! If a key has too many for that, they follow the rows of their updates. If any is already stored, the import first
+//! writes them with a lifetime that outlasts it, and in the end sets only the real lifetimes. It deletes nothing, so
+//! their updates still apply after a failure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
-use stampede_client::{Client, Loader, Operation, Transaction};
+use stampede_client::{Client, Error, ErrorCode, Loader, Operation, Transaction};
 use stampede_protocol::limits::{MAX_OPERATION_COUNT, MAX_ROW_BYTES};
 use stampede_protocol::operation::ExpiryUpdate;
 use tokio::task::block_in_place;
@@ -117,14 +118,22 @@ impl DeferredRows {
 
         let started_at = Instant::now();
         let iterate_deferred = || large_keys.iter().flat_map(|key| self.iterate_puts(key));
-        self.write_provisionally(iterate_deferred(), &mut loader).await?;
+        // The provisional writes are also safe if the read has failed.
+        let may_be_stored = check_rows_are_absent(iterate_deferred(), client).await.is_err();
+        if may_be_stored {
+            self.write_provisionally(iterate_deferred(), &mut loader).await?;
+        }
         let updated = large_keys.iter().flat_map(|key| iterate_updated(key));
         self.write_provisionally(updated, &mut loader).await?;
         for put in iterate_deferred() {
-            let Some(ttl_ms) = put.ttl_ms else { continue };
-            // An expiry or another client may have changed the row, and a payment may have deleted it.
-            let (table, mut write) = (String::from_utf8_lossy(put.table), Transaction::new());
-            write.update((&*table, put.key, put.sort_key)).set_ttl_ms(ttl_ms).if_exists(true);
+            let mut write = Transaction::new();
+            if !may_be_stored && !self.updated_rows.contains_row(&put) {
+                self.mode.append_write(&put, put.ttl_ms, &mut write);
+            } else if let Some(ttl_ms) = put.ttl_ms {
+                // An expiry or another client may have changed the row, and a payment may have deleted it.
+                let table = String::from_utf8_lossy(put.table);
+                write.update((&*table, put.key, put.sort_key)).set_ttl_ms(ttl_ms).if_exists(true);
+            }
             loader.add(&write).await?;
         }
         loader.finish().await?;
@@ -180,4 +189,21 @@ impl DeferredRows {
         })?;
         Ok(puts)
     }
+}
+
+/// Fails if the row of one of `puts` is stored, or cannot be read.
+async fn check_rows_are_absent(
+    puts: impl Iterator<Item = Operation<'_>>,
+    client: &Client,
+) -> Result<(), Error> {
+    let mut loader = Loader::new_dry_run(client.clone(), |_, _| {
+        Err(Error::new(ErrorCode::ConditionFailed, "the row exists"))
+    })
+    .await?;
+    for put in puts {
+        let mut operations = Transaction::new();
+        operations.push(&put);
+        loader.add(&operations).await?;
+    }
+    loader.finish().await.map(drop)
 }
