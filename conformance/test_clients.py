@@ -225,7 +225,7 @@ def test_error_of_a_cancelled_function_leaves_the_key_open(run_scenario, client,
 
 @pytest.mark.parametrize("language", ["python", "node"])
 def test_generator_function_is_rejected_and_leaves_the_key_open(run_scenario, client, table):
-    assert run_scenario("pass_generator") == ["own_error", "ok"]
+    assert run_scenario("pass_generator") == ["type_error", "ok"]
     assert client.get(table, "account") == DEBITED
 
 
@@ -269,7 +269,7 @@ def test_parsed_json_numbers_are_stored_as_numbers(run_scenario, client, table):
 # The options of the other languages are no objects of the application.
 @pytest.mark.parametrize("language", ["node"])
 def test_inherited_options_apply_and_misplaced_ones_are_rejected(run_scenario, client, table):
-    assert run_scenario("pass_option_objects") == ["condition_failed", "ok", "ok", "own_error"]
+    assert run_scenario("pass_option_objects") == ["condition_failed", "ok", "ok", "type_error"]
     assert client.get(table, "account") == DEBITED
 
 

@@ -14,7 +14,7 @@ const ERROR_KINDS = new Map<unknown, string>([
   [stampede.OutcomeUnknownError, "outcome_unknown"],
   [stampede.RetryableError, "retryable"],
   [RangeError, "own_error"],
-  [TypeError, "own_error"],
+  [TypeError, "type_error"],
 ]);
 const IN_STOCK = [{ field: "available", gte: 1 }];
 
@@ -209,7 +209,7 @@ const scenarios: Record<string, () => Promise<void>> = {
         debitAccount(transaction);
         if (argument === "value")
           transaction.put(table, "order", { row: { note: undefined as never } });
-        transaction.delete("$reserved", "key");
+        else transaction.delete("$reserved", "key");
       } catch {
         return;
       }

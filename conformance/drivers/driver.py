@@ -36,12 +36,14 @@ class UnprintableError(LookupError):
 
 
 async def print_outcome(request: Awaitable[object]) -> StampedeError | None:
-    """Print "ok", the kind of the error of `request`, or "own_error". Return that error."""
+    """Print "ok", the kind of the error of `request`, "own_error" or "type_error". Return it."""
     try:
         await request
         print("ok")
-    except (LookupError, TypeError):
+    except LookupError:
         print("own_error")
+    except TypeError:
+        print("type_error")
     except StampedeError as error:
         print(ERROR_KINDS[type(error)])
         return error
@@ -248,7 +250,8 @@ async def ignore_invalid_write() -> None:
         with contextlib.suppress(stampede.InvalidRequestError):
             if argument == "value":
                 transaction.put(table, "order", row={"count": 2**64})
-            await transaction.delete("$reserved", "key").get(table, "cart")
+            else:
+                await transaction.delete("$reserved", "key").get(table, "cart")
 
     await print_outcome(client.transact(run_attempt))
 
