@@ -17,10 +17,10 @@ One showed [a bug](draining-queue-caused-elections.md). In these, the test was w
 | Scenario | Failed at | What the trace shows | Replacement | It still fails |
 |---|---|---|---|---|
 | `primary_commits_with_only_the_holder_of_an_abandoned_image` | 6 of 50 | The test skipped the first step of `restore`, which raises the client generation. Only the isolated holder learned the source's generation, from the image, and gave it to a client. The new primary rightly answered `outcome_unknown` to the resend of such an id | The test takes that step. 100 of 100 pass | The assertions are unchanged |
-| `cuts_succeed_beside_a_saturated_worker` | 9 of 20 | From 750 us on, one home can be offered over twice its capacity, and refuses as documented. The repeated reads have a median of 6, and exceed 25 in about one run of 50, which was not traced | The same bound for most of 5 seeds. Only those two costs may refuse | At 8 of 8 offsets without the wait for long turns; the former bound did at 7 |
-| `reads_take_no_locks_while_turns_are_longer_than_half_a_period` | 7 of 16 | Only the reads before the first cut are repeated: 8 to 65 with turns of 6 ms, so the bound of 50 was their median | Those of 12 turns at most (45 and 90), and none of the next 500 | At 4 of 4 with a fixed period |
-| `clients_refuse_the_excess_of_an_overloaded_network_early` | 3 of 32 | Each link estimates its load at about twice its capacity, where the permitted queue delay changes most. So the refusals range from 4,300 to 9,700 | The same bounds for most of 11 seeds | With the failed attempt below, all of 32 seeds miss them |
-| `paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most` | 4 of 24 | Only beside a delay of 5 ms. The p99 of transfers then typically rises by 2.2 ms, and the bound is 2.5. That of reads is the fifth slowest of 500 | The same bounds for most of 13 seeds | At 4 of 4 if an output may wait one more period |
+| `cuts_succeed_beside_a_saturated_worker` | 9 of 20 | From 750 us on, one home can be offered over twice its capacity, and refuses as documented. Up to 590 transfers and 303 reads were refused in 150 runs | Under 5% of the admitted reads are repeated in most of 5 seeds. Every seed has under 200 repetitions, refuses at most 800 transfers and 375 reads, and none below 750 us | At 8 of 8 offsets without the wait for long turns; the former bound did at 7 |
+| `reads_take_no_locks_while_turns_are_longer_than_half_a_period` | 7 of 16 | Only the reads before the first cut are repeated: 8 to 65 with turns of 6 ms, and a third of the seeds exceed 50 | At most 45 and 55 in most of 9 seeds. Every seed repeats those of 12 turns at most (45 and 90), and none of the next 500 | At 4 of 4 with a fixed period |
+| `clients_refuse_the_excess_of_an_overloaded_network_early` | 3 of 32 | Each link estimates its load at about twice its capacity, where the permitted queue delay changes most. So the refusals range from 4,000 to 9,700 | The same bounds for most of 11 seeds. Every seed refuses over 3,600, with a p50 under two thirds of the timeout | With the failed attempt below, all of 32 seeds miss them |
+| `paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most` | 4 of 24 | Only beside a delay of 5 ms. The p99 of transfers then typically rises by 2.2 ms, and the bound is 2.5. That of reads is the fifth slowest of 500 | At that delay, the same bounds for most of 13 seeds. Every seed takes no locks, and stays under 4.2 and 50 ms. The other delays are unchanged | At 4 of 4 if an output may wait one more period |
 | `move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary` | 10 of 24 | This expected failure shows its bug with about half of the seeds | It tries up to 20 | |
 
 **A failed attempt.** Ending a client's long samples early, as a server does, was meant to show an overload sooner. The refusals fell to between 3,400 and 5,200 instead.
@@ -28,11 +28,12 @@ One showed [a bug](draining-queue-caused-elections.md). In these, the test was w
 `accepted_loss_is_reported`, on real processes, failed once, and its message was lost. It read a feed's `lost_count` just after the last commit, but a timer drops the changes later. It now waits until
 the excess is dropped. That race comes from reading the code, and was not reproduced.
 
-These were not traced, and their bounds are unchanged. After the fixes above, the first and the last passed at offsets 1 to 24:
+These were not traced. After the fixes above, the first and the last passed at offsets 1 to 24:
 
 | Scenario | Offsets | Result |
 |---|---|---|
 | `goodput_above_the_capacity_holds_when_rounds_are_slow` | 3009, 3012 | 1,199 and 1,170 commits a second instead of 1,200 |
+| `cuts_succeed_beside_a_saturated_worker`, by its former bound | 7 of 150 runs at 750 and 900 us | 25 to 142 repeated reads, against a median of 6 |
 | `goodput_of_contended_transactions_is_level_during_a_long_overload` | 3002, 3004 | Its message was lost when these runs were stopped |
 | `interactive_goodput_returns_after_a_pause_of_all_servers` | 3013 | 794 checkouts a second instead of 800 |
 

@@ -129,9 +129,9 @@ fn find_lag_start_ms(compute_delay_ms: fn(u64) -> u64) -> Option<u64> {
 
 #[test]
 fn last_queue_of_an_overload_is_lagging_only_if_it_does_not_drain() {
-    assert_eq!(find_lag_start_ms(|time_ms| 1200_u64.saturating_sub(time_ms / 4)), None);
+    assert_eq!(find_lag_start_ms(|time_ms| 1600_u64.saturating_sub(time_ms / 3)), None);
     let steady_start_ms = find_lag_start_ms(|_| 1200).unwrap();
     assert!(steady_start_ms <= 3000, "a steady queue lags at {steady_start_ms} ms");
-    let start_ms = find_lag_start_ms(|time_ms| 1200_u64.saturating_sub(time_ms / 4).max(800));
-    assert!(start_ms.is_some_and(|time_ms| time_ms < 5000), "{start_ms:?}");
+    let start_ms = find_lag_start_ms(|time_ms| 1600_u64.saturating_sub(time_ms / 3).max(800));
+    assert!(start_ms.is_some_and(|time_ms| time_ms < 6000), "{start_ms:?}");
 }

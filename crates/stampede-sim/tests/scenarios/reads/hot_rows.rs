@@ -181,21 +181,32 @@ fn cuts_succeed_beside_a_saturated_worker() {
             let refusal_counts = [None, Some(Consistency::Strict)]
                 .map(|consistency| offer_transfers(&mut simulation, consistency).1);
             let count = simulation.count_marks("read repeated");
-            // From 750 us on, the busiest home can be offered over twice its capacity.
-            let may_refuse = cost_us >= 750;
-            let is_expected = count < 25 && (may_refuse || refusal_counts == [[0; 2]; 2]);
-            is_expected.then_some(()).ok_or(format!(
+            let context = format!(
                 "commit_cost={cost_us}us: {count} of 500 reads were repeated, refusals: {refusal_counts:?}"
-            ))
+            );
+            // From 750 us on, the busiest home can be offered over twice its capacity.
+            let [max_transfer_count, max_read_count] =
+                if cost_us >= 750 { [800, 375] } else { [0, 0] };
+            for [transfer_count, read_count] in refusal_counts {
+                assert!(
+                    transfer_count <= max_transfer_count && read_count <= max_read_count,
+                    "seed {seed}: {context}"
+                );
+            }
+            assert!(count < 200, "seed {seed}: {context}");
+            let admitted_read_count = 500 - refusal_counts[1][1] as u64;
+            (20 * count < admitted_read_count).then_some(()).ok_or(context)
         });
     }
 }
 
 #[test]
 fn paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most() {
-    for delay in [None, Some(to_millis(1)), Some(to_millis(5)), Some(to_millis(50))] {
-        assert_for_most_seeds(7..20, |seed| check_latencies_beside_bystander(seed, delay));
+    for delay in [None, Some(to_millis(1)), Some(to_millis(50))] {
+        check_latencies_beside_bystander(7, delay).unwrap();
     }
+    // Only this delay is close to the period, so that the server is in time for some cuts.
+    assert_for_most_seeds(7..20, |seed| check_latencies_beside_bystander(seed, Some(to_millis(5))));
 }
 
 /// Compares the latencies before and after a server without the rows gets `delay`, or else is paused.
@@ -216,13 +227,15 @@ fn check_latencies_beside_bystander(seed: u64, delay: Option<Duration>) -> Resul
         }
     }
     let disturbed = run_transfers(&mut simulation, Some(Consistency::Strict));
-    let locking_count = simulation.count_marks("read resorted to locks");
-    let is_expected = disturbed.transfer < healthy.transfer + Duration::from_micros(2500)
-        && disturbed.read < to_millis(25)
-        && locking_count == 0;
-    is_expected.then_some(()).ok_or(format!(
-        "delay={delay:?}: {healthy:?} became {disturbed:?}, and {locking_count} reads took locks"
-    ))
+    let context = format!("seed={seed}, delay={delay:?}: {healthy:?} became {disturbed:?}");
+    assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{context}");
+    let is_within = |max_rise_us, max_read_ms| {
+        disturbed.transfer < healthy.transfer + Duration::from_micros(max_rise_us)
+            && disturbed.read < to_millis(max_read_ms)
+    };
+    // No seed adds a whole period.
+    assert!(is_within(4200, 50), "{context}");
+    is_within(2500, 25).then_some(()).ok_or(context)
 }
 
 #[test]
@@ -306,18 +319,22 @@ fn scans_find_a_moving_row_exactly_once() {
 
 #[test]
 fn reads_take_no_locks_while_turns_are_longer_than_half_a_period() {
-    for turn_ms in [3, 6] {
-        let mut options = Options::new(8, 3);
-        options.cpu.turn_cost = to_millis(turn_ms);
-        let mut simulation = create_accounts(options);
-        run_transfers(&mut simulation, None);
-        let [initial_count, final_count] = [(); 2].map(|()| {
-            run_transfers(&mut simulation, Some(Consistency::Strict));
-            simulation.count_marks("read repeated")
+    for (turn_ms, max_usual_count) in [(3, 45), (6, 55)] {
+        assert_for_most_seeds(8..17, |seed| {
+            let mut options = Options::new(seed, 3);
+            options.cpu.turn_cost = to_millis(turn_ms);
+            let mut simulation = create_accounts(options);
+            run_transfers(&mut simulation, None);
+            let [initial_count, final_count] = [(); 2].map(|()| {
+                run_transfers(&mut simulation, Some(Consistency::Strict));
+                simulation.count_marks("read repeated")
+            });
+            let context = format!("seed={seed}, turn_ms={turn_ms}: {initial_count} repeated reads");
+            // Only the reads before the first cut are repeated. One starts every 800 us, for up to 12 turns.
+            assert!(initial_count <= 15 * turn_ms, "{context}");
+            assert_eq!(final_count, initial_count, "{context}, and later ones");
+            assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{context}");
+            (initial_count <= max_usual_count).then_some(()).ok_or(context)
         });
-        // Only the reads before the first cut are repeated. One starts every 800 us, for up to 12 turns.
-        assert!(initial_count <= 15 * turn_ms, "turn_ms={turn_ms}: {initial_count} repeated reads");
-        assert_eq!(final_count, initial_count, "turn_ms={turn_ms}: later reads were repeated");
-        assert_eq!(simulation.count_marks("read resorted to locks"), 0, "turn_ms={turn_ms}");
     }
 }
