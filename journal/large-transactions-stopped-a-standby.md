@@ -10,7 +10,7 @@
 
 **Rejected.** Writing the settlement itself as several entries. A failover between them would leave rows changed and intents pending, and the next attempt would apply additions twice.
 
-**Test.** `standby_follows_an_intent_that_exceeds_a_request`, `entries_of_a_standby_do_not_grow_with_the_number_of_large_commits` and
-`settlement_that_spans_entries_survives_a_failover_at_each_step`.
+**Test.** `standby_follows_an_intent_that_exceeds_a_request`, `step_ends_at_its_size_limit_even_within_an_entry_of_the_source` and
+`settlement_that_spans_entries_survives_a_failover_at_each_step`. A scenario that measured the appends on the simulated network passed without the bounds, and was replaced.
 
 **Cost.** A partition with pending intents takes two more round trips to settle, and logs their rows twice. The standby's servers must run this release to accept fragments.

@@ -31,6 +31,7 @@ The successor follows the role in its record, where 0.2.0 does not read. So a st
 **A model tester of the fix** found four ways around the check. A second standby was promoted once the old servers had stopped, so `promote` now also reads the claim that the standby has
 replicated. Only the addresses of `--source` were stored, so the process now adds those of the servers. And `unfence` hid the stored addresses, which now only a backup drops.
 The `switchover` of 0.2.0 took a claimed fence for its own, so such a partition now refuses the request to fence it.
+Another tester found that a source at a minority of the addresses in `--source` counted as lost, so the check now supplies the source's name.
 
 **Test.** The scenarios of `backups::standby::fences`. `commands_in_random_order_leave_at_most_one_writable_cluster` interrupts, repeats and delays the commands.
 

@@ -10,8 +10,8 @@ use stampede_protocol::transaction::TransactionRequest;
 use crate::BackupError;
 use crate::cluster::{REQUEST_CONCURRENCY, inspect_replica, query_primary};
 
-/// The partitions await this id, which no restore has, until the backup is known.
-const UNKNOWN_RESTORE_ID: u64 = u64::MAX;
+/// No restore has this bit in its id. Until the backup is known, the partitions await the id of a command with it.
+const COMMAND_BIT: u64 = 1 << 63;
 
 struct TargetPartition {
     id: PartitionId,
@@ -21,9 +21,15 @@ struct TargetPartition {
 }
 
 /// Precedes the reading of a backup. Makes the cluster of `client` refuse all work if it is empty, and fails if it
-/// has acknowledged writes, unless `discards_commits`. If this or the restore fails, call [`reopen_restore_target`].
+/// has acknowledged writes, unless `discards_commits`. If this or the restore fails, call [`reopen_restore_target`]
+/// with the same random `command_id`.
+///
+/// Another command may have closed the cluster, and reopens it if it fails. So repeat the call once
+/// `has_read_backup`, which takes the partitions over from that command.
 pub async fn close_restore_target(
     client: &Client,
+    command_id: u64,
+    has_read_backup: bool,
     discards_commits: bool,
 ) -> Result<(), BackupError> {
     client.check_server_release("a restore").await?;
@@ -51,17 +57,20 @@ pub async fn close_restore_target(
     check_unused(&partitions)?;
     // Servers of release 0.2.0 do not say which restore they await, so nothing could reopen them safely.
     let is_closable = |readiness: RestoreReadiness| {
-        !readiness.is_awaiting_restore && readiness.has_commits.is_some()
+        let is_taken_over =
+            has_read_backup && readiness.awaited_id.is_some_and(|id| id & COMMAND_BIT != 0);
+        (is_taken_over || !readiness.is_awaiting_restore) && readiness.has_commits.is_some()
     };
-    let result = set_awaited_id(client, &partitions, is_closable, Some(UNKNOWN_RESTORE_ID)).await;
+    let result =
+        set_awaited_id(client, &partitions, is_closable, Some(command_id | COMMAND_BIT)).await;
     // A client may have written since the inspection.
     check_unused(&inspect_partitions(client).await?).and(result)
 }
 
-/// Undoes [`close_restore_target`] in the partitions that no restore has claimed since.
-pub async fn reopen_restore_target(client: &Client) -> Result<(), BackupError> {
+/// Undoes [`close_restore_target`] in the partitions that no restore or other command has claimed since.
+pub async fn reopen_restore_target(client: &Client, command_id: u64) -> Result<(), BackupError> {
     let is_unclaimed =
-        |readiness: RestoreReadiness| readiness.awaited_id == Some(UNKNOWN_RESTORE_ID);
+        |readiness: RestoreReadiness| readiness.awaited_id == Some(command_id | COMMAND_BIT);
     set_awaited_id(client, &inspect_partitions(client).await?, is_unclaimed, None).await
 }
 

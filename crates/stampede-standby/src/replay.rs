@@ -201,3 +201,22 @@ fn import_records(
     }
     Some(records.len() - remainder.len())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_ends_at_its_size_limit_even_within_an_entry_of_the_source() {
+        let (mut records, value) = (Vec::new(), vec![0; MAX_IMPORT_BYTES / 2]);
+        for group in [b"a", b"b", b"c"] {
+            let mutation =
+                Mutation { space: Space::Rows, group, sort_key: &[], value: Some(&value) };
+            VersionedMutation { version: 7, mutation }.write(&mut records);
+        }
+        let mut entry = ImportEntry::new(1);
+        let imported_bytes = import_records(&PartitionState::new(0), &records, &mut entry);
+        assert_eq!(imported_bytes, Some(records.len() / 3 * 2));
+        assert!(entry.records == records[..records.len() / 3 * 2]);
+    }
+}

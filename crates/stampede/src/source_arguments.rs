@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use stampede_backup::standby::{SourceState, StandbyError, fetch_source_addresses};
+use stampede_backup::standby::{
+    SourceState, StandbyError, fetch_source_addresses, fetch_source_name,
+};
 use stampede_client::Client;
 
 use crate::cluster_arguments::{ClusterArguments, parse_entry};
@@ -72,7 +74,13 @@ impl SourceCheckArguments {
             false => self.source.clone(),
         };
         let arguments = self.credentials.to_cluster_arguments(addresses, cluster);
-        let source = (!arguments.cluster.is_empty()).then(|| arguments.create_client());
+        let source_name = fetch_source_name(client).await?;
+        let source = (!arguments.cluster.is_empty()).then(|| {
+            let mut options = arguments.to_client_options()?;
+            // Without a name, a client ignores a cluster at a minority of its addresses.
+            options.cluster_name = options.cluster_name.or(source_name);
+            anyhow::Ok(Client::new(options)?)
+        });
         let source = source.transpose().context("cannot use the addresses of the source")?;
         let note = match check(client, source.as_ref()).await? {
             SourceState::Irrelevant | SourceState::Claimed => return Ok(()),

@@ -29,6 +29,7 @@ pub use self::follow::follow_source;
 pub use self::promote::promote_standby;
 pub use self::source_check::{
     SourceState, check_source_for_promotion, check_source_for_retirement, fetch_source_addresses,
+    fetch_source_name,
 };
 pub use self::switchover::switch_over;
 pub use self::writer::{StandbyBatch, StandbyWriter};

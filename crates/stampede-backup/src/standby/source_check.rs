@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stampede_client::{Client, Target};
+use stampede_client::{Client, ClusterName, Target};
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::frame::decode;
@@ -45,6 +45,26 @@ pub async fn fetch_source_addresses(client: &Client) -> Result<Option<String>, S
     Ok(call_partition(client, ADDRESS_PARTITION, &StandbyRequest::Inspect).await?.source_addresses)
 }
 
+/// Returns the name of the cluster that the one of `client` follows, or was last restored or promoted from.
+pub async fn fetch_source_name(client: &Client) -> Result<Option<ClusterName>, StandbyError> {
+    let role = call_partition(client, ADDRESS_PARTITION, &StandbyRequest::Inspect).await?.role;
+    let source = match role.get_standby() {
+        Some(state) => Some(state.claim.source),
+        None => fetch_source_clusters(client).await?.pop(),
+    };
+    Ok(source.map(|source| source.get_name()))
+}
+
+async fn fetch_source_clusters(client: &Client) -> Result<Vec<ClusterId>, StandbyError> {
+    let target = Target::Primary(ADDRESS_PARTITION);
+    match client.call(target, &RequestBody::GetSourceClusters).await?.decode() {
+        ResponseBody::Transaction(TransactionResponse::Committed { results }) => {
+            Ok(decode(results).unwrap_or_default())
+        }
+        body => Err(create_response_error(&body).into()),
+    }
+}
+
 /// Precedes the unplanned promotion of `standby`, and claims the fences that it finds. `source` is a client of
 /// the source's addresses, if those are known.
 pub async fn check_source_for_promotion(
@@ -79,14 +99,7 @@ pub async fn check_source_for_retirement(
     client: &Client,
     source: Option<&Client>,
 ) -> Result<SourceState, StandbyError> {
-    let target = Target::Primary(ADDRESS_PARTITION);
-    let source_ids: Vec<ClusterId> =
-        match client.call(target, &RequestBody::GetSourceClusters).await?.decode() {
-            ResponseBody::Transaction(TransactionResponse::Committed { results }) => {
-                decode(results).unwrap_or_default()
-            }
-            body => return Err(create_response_error(&body).into()),
-        };
+    let source_ids = fetch_source_clusters(client).await?;
     if source_ids.is_empty() {
         return Ok(SourceState::Irrelevant);
     }

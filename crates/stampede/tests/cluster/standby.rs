@@ -93,5 +93,8 @@ async fn standby_is_promoted_without_its_source_and_then_switches_over_to_anothe
     }
     let retirement = ["retire-source", "--cluster", &third.get_addresses().join(",")];
     assert_command_fails(&retirement, "is not fenced").await;
+    // Most of these addresses are retired.
+    let source_flag = format!("--source={first_addresses},{}", second.get_addresses()[0]);
+    assert_command_fails(&[&retirement[..], &[&source_flag]].concat(), "is not fenced").await;
     assert_eq!(read_counter(&second.connect().await, KEYS[0]).await, Ok(3));
 }

@@ -47,20 +47,25 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return process_backup(&arguments, None).await;
     }
     let client = arguments.cluster.connect().await?;
-    let result = match close_restore_target(&client, arguments.discard_commits).await {
-        Ok(()) => process_backup(&arguments, Some(&client)).await,
-        Err(error) => {
-            Err(error).with_context(|| format!("cannot restore {}", arguments.input.display()))
-        }
-    };
-    if result.is_err() && reopen_restore_target(&client).await.is_err() {
+    let command_id = client.get_runtime().draw_random();
+    let result =
+        match close_restore_target(&client, command_id, false, arguments.discard_commits).await {
+            Ok(()) => process_backup(&arguments, Some((&client, command_id))).await,
+            Err(error) => {
+                Err(error).with_context(|| format!("cannot restore {}", arguments.input.display()))
+            }
+        };
+    if result.is_err() && reopen_restore_target(&client, command_id).await.is_err() {
         _ = writeln!(io::stderr(), "note: the cluster may refuse work until a restore completes");
     }
     result
 }
 
-/// Verifies the backup, and loads it into the cluster of `client`, if there is one.
-async fn process_backup(arguments: &Arguments, client: Option<&Client>) -> anyhow::Result<()> {
+/// Verifies the backup, and loads it into the cluster that the command with this id has closed, if any.
+async fn process_backup(
+    arguments: &Arguments,
+    target: Option<(&Client, u64)>,
+) -> anyhow::Result<()> {
     let (report, path) = (create_progress_reporter(), arguments.input.display());
     let options = ExtractOptions {
         timestamp: arguments.until,
@@ -69,7 +74,9 @@ async fn process_backup(arguments: &Arguments, client: Option<&Client>) -> anyho
     };
     let backup = open_backup(&arguments.input, options, &report).await?;
     let time = backup.get_timestamp().map(format_time);
-    let (action, row_count) = if let Some(client) = client {
+    let (action, row_count) = if let Some((client, command_id)) = target {
+        (close_restore_target(client, command_id, true, arguments.discard_commits).await)
+            .with_context(|| format!("cannot restore {path}"))?;
         let source_name = backup.get_info().cluster.id.get_name();
         let name = client.get_cluster_id().await?.get_name();
         if name != source_name {

@@ -34,6 +34,15 @@ async fn cluster_is_closed_while_the_backup_is_read_and_reopened_if_that_fails()
             })
         })
         .await;
+        // The failure of a second command does not reopen it.
+        let missing_path = get_path(directory.path(), "missing.backup");
+        let addresses = target.get_addresses().join(",");
+        assert_command_fails(
+            &["restore", "--input", &missing_path, "--cluster", &addresses],
+            "missing.backup",
+        )
+        .await;
+        assert!(read_counter(&probe, "key").await.is_err());
         restore.stdin.take().unwrap().write_all(&bytes[..byte_count]).await.unwrap();
         assert_eq!(restore.wait().await.unwrap().success(), expected_count == 1);
         assert_eq!(read_counter(&target.connect().await, "key").await, Ok(expected_count));

@@ -64,7 +64,12 @@ fn commit_repricings(pair: &mut ClusterPair, group_count: usize, is_late: bool) 
     if is_late {
         pair.source.execute(1, &create_deposit(&pair.source, &[PARTICIPANT])).unwrap();
     }
+    // The standby first stores the intents, and then receives all of their commits in one batch.
+    pair.run_for(500);
+    pair.kill_process();
     hold_commits(&mut pair.source, other_partitions[0]);
+    pair.run_for(1000);
+    pair.start_process();
     pair.wait_for_cut(timestamp);
     pair.run_for(500);
 }
@@ -79,19 +84,12 @@ fn assert_same_products(pair: &ClusterPair) {
 }
 
 #[test]
-fn entries_of_a_standby_do_not_grow_with_the_number_of_large_commits() {
-    for is_late in [false, true] {
-        let mut pair = create_pair_with_products(3);
-        let oversized_count = intercept(&mut pair.standby, Verdict::Deliver, |message| {
-            matches!(message.body, Body::Append(append)
-                if append.entries.len() > 5 * MAX_REQUEST_FRAME_BYTES / 2)
-        });
-        commit_repricings(&mut pair, 3, is_late);
-        pair.promote_standby();
-        assert_eq!(oversized_count.get(), 0);
-        pair.standby.audit();
-        assert_same_products(&pair);
-    }
+fn large_commits_that_arrive_together_are_applied_in_steps() {
+    let mut pair = create_pair_with_products(3);
+    commit_repricings(&mut pair, 3, false);
+    pair.promote_standby();
+    pair.standby.audit();
+    assert_same_products(&pair);
 }
 
 #[test]
