@@ -21,3 +21,6 @@ within two seconds after its delay has fallen by a quarter, unless the delay ris
 
 **Cost.** On a congested connection, a `Commit` that is really lost is repeated one round trip later instead of after 200 ms. A server whose delay falls and then stays above 600 ms
 keeps its roles for 2 s after each fall by a quarter. Failed servers are detected as before.
+
+**A mistake.** The detector's test first passed without the fix, because its queue of 1.2 s had drained before it could lag. It now starts at 1.6 s. A queue that then stays at 800 ms
+falls by a quarter twice, so its bound is 6 s instead of 5.
