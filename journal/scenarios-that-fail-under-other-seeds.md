@@ -34,7 +34,7 @@ These were not traced. After the fixes above, the first and the last passed at o
 |---|---|---|
 | `goodput_above_the_capacity_holds_when_rounds_are_slow` | 3009, 3012 | 1,199 and 1,170 commits a second instead of 1,200 |
 | `cuts_succeed_beside_a_saturated_worker`, by its former bound | 7 of 150 runs at 750 and 900 us | 25 to 142 repeated reads, against a median of 6 |
-| `goodput_of_contended_transactions_is_level_during_a_long_overload` | 3002, 3004 | Its message was lost when these runs were stopped |
+| `goodput_of_contended_transactions_is_level_during_a_long_overload` | 3002, 3004; 1 of 9 after the fixes above | One seed fell from 8,734 commits a second to 3,422 in its seventh second, against a bound of 4,250 |
 | `interactive_goodput_returns_after_a_pause_of_all_servers` | 3013 | 794 checkouts a second instead of 800 |
 
 ## A candidate refused requests during its own election
