@@ -1,4 +1,6 @@
-# What the fixes since c14ded4 cost
+# What the fixes cost
+
+## The fixes since c14ded4
 
 Each cell lists three runs of `stampede bench`, alternating with the other commit, on one virtual machine of 32 AMD EPYC threads. Latencies are those of checkouts.
 
@@ -67,3 +69,23 @@ An earlier series, on a busier host, lacks the last fixes of overload, waits and
 | `failover --rate 300000 --duration 5` | p99, ms | 115, 90, 87 | 86, 94, 78 |
 
 Short key retentions were not measured.
+
+## The fixes since 0.2.0
+
+`scripts/measure_targets.py` ran these loads three times for each commit, alternately, on an otherwise idle virtual machine of 32 AMD EPYC threads.
+810f52ac uses the optimization profile of 0.2.0, which no longer matches the changed functions. That may explain a part of the difference.
+
+| Load | Figure | 6c2c1c53 | 810f52ac |
+|---|---|---|---|
+| `short-sale=100000` | Checkout p99, ms | 4.6, 4.3, 4.5 | 5.4, 5.2, 5.8 |
+| | Read p99, ms | 8.7, 7.9, 8.1 | 12.4, 11.8, 12.8 |
+| | CPU per transaction, us | 57.8, 57.2, 57.2 | 58.2, 58.2, 58.0 |
+| `saturated-sale` | Commits a second, thousands | 424, 434, 443 | 400, 412, 435 |
+| `saturated-flash` (all six runs are void) | Commits a second, thousands | 746, 745, 743 | 721, 768, 860 |
+| `kill-production` | Failover gap, ms | 139, 86, 119 | 184, 100, 96 |
+| | Commits in flight settled, ms | 203, 212, 209 | 350, 172, 214 |
+| `migration` | Move, s | 2.9, 2.3, 2.1 | 2.6, 2.7, 2.8 |
+| | Cutover, ms | 7.5, 5.0, 2.2 | 4.0, 3.7, 3.3 |
+| | CPU per transaction, us | 98.0, 98.4, 96.1 | 101.7, 101.7, 101.6 |
+
+The production sale's latencies rose in every run, and the cause was not traced. No request failed in `short-sale`, `kill-production` or `migration`.

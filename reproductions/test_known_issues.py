@@ -27,6 +27,8 @@ FIXED_SCRIPTS = [
 ]
 CORES_PER_SCRIPT = 4
 TIMEOUT_S = 240
+# The machine is too slow for the load that triggers an open bug.
+SKIP_EXIT_CODE = 77
 # Each script has its own loopback interface, and its processes end with it.
 ISOLATION_COMMAND = [
     *("unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c"),
@@ -65,6 +67,8 @@ def check_fixed_issue(result):
 
 
 def check_known_issue(result):
+    if result.returncode == SKIP_EXIT_CODE:
+        pytest.skip(result.stdout[-300:])
     assert has_verdict(result), describe_result(result)
     if result.returncode == 1:
         pytest.xfail(result.stdout[-300:])

@@ -57,7 +57,8 @@ def main():
         )
     _, initial_failure_rate, initial_p50_ms = summarize_interval(samples, 4, PAUSE_START_S - 1)
     if initial_failure_rate > 0 or initial_p50_ms >= 200:
-        return False, f"inconclusive, because this machine cannot sustain --rate {RATE}"
+        print(f"this machine cannot sustain --rate {RATE}", flush=True)
+        raise SystemExit(77)
     start_s = PAUSE_START_S + PAUSE_S + RECOVERY_ALLOWANCE_S
     commit_rate, failure_rate, p50_ms = summarize_interval(samples, start_s, DURATION_S)
     return failure_rate > RATE / 100, (

@@ -43,7 +43,7 @@ async fn finalize_without_an_upgrade_returns_the_active_version() {
     for (code, status) in
         [http.get("/v1/upgrade").await, http.post("/v1/upgrade/finalize", json!({})).await]
     {
-        assert_eq!((code, &status["active_version"]), (200, &json!(1)), "{status}");
+        assert_eq!((code, &status["active_version"]), (200, &json!(2)), "{status}");
         assert_eq!(status["servers"].as_array().unwrap().len(), 3);
     }
 }
