@@ -1,6 +1,6 @@
 # The tests that 0.3.0 changed
 
-A model reviewer who wrote none of the changes read every change of an existing test, mutation and script from 6c2c1c53 to 9257b7d8.
+A model reviewer who wrote none of the changes read every change of an existing test, mutation and script from 6c2c1c53 to d0df61c5.
 No test of 0.2.0 was deleted, and no checker of the simulator or the audit was loosened. The verdicts come from reading, except where a run is named.
 
 ## Scenarios that became bounds on a median
@@ -45,5 +45,7 @@ A failed invariant, a wrong sum or an error other than `overloaded` panics in an
 | Tests of checkpoints, the log, HTTP deadlines, the undo guide, and wrapped errors | Stricter or wider |
 | The simulator's `record_cluster_rollback` | It resets the invariants, but only one new scenario calls it, where all disks are rolled back |
 | `test_known_issues.py` | Stricter: a script that crashes or hangs no longer counts as skipped. The setup of a known issue gets a second attempt |
-| `hot_rows_never_recover_from_pause.py`, new in 0.3.0 | It passes on a machine that cannot sustain its rate. That must become a failed setup before it tests a fix |
+| `hot_rows_never_recover_from_pause.py`, new in 0.3.0 | It passed on a machine that cannot sustain its rate. It is now skipped there, which only a known issue may be |
+| `entries_of_a_standby_do_not_grow_...`, new in 0.3.0 | It passed without its fix, and a unit test of the size of one step replaces it. **No scenario bounds the size of a standby's entries now**, and its successor has no case of several late commits |
+| `finalize_without_an_upgrade_returns_the_active_version` | Right: new clusters start at version 2 |
 | Seven mutations | Six changed only in their context. `capture-continues-after-a-recovery` follows the rewritten check. It and `switchover-does-not-wait` failed their tests in the reviewer's run; the other five were not run |
