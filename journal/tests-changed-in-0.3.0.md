@@ -16,6 +16,9 @@ The reviewer objected to four, and the author tightened them. These five, and th
 | `reads_take_no_locks_while_turns_are_longer_than_half_a_period` | The bound at 6 ms rose from 50 to 90 | 55 for the median, and 90 for every seed | The old bound was wrong for a third of the seeds. **Looser for the start at 6 ms.** Stricter at 3 ms, and afterward no read may repeat |
 | `busy_worker_allows_for_the_network_delay_in_its_steady_state_limit` | None | Every seed needs 99.5% of the capacity instead of 85% | Stricter, although the gain is now a median |
 
+After this review, the seed of each original test must also meet its original bound, which it does. So the wider bounds apply only to the added seeds.
+The one exception is that `cuts_succeed_beside_a_saturated_worker` allows the documented refusals. A change of message sizes can make such a seed fail again.
+
 A failed invariant, a wrong sum or an error other than `overloaded` panics in any seed that runs. No scenario of the failover time uses a median.
 
 ## Triggers that are now refused

@@ -334,6 +334,7 @@ fn reads_take_no_locks_while_turns_are_longer_than_half_a_period() {
             assert!(initial_count <= 15 * turn_ms, "{context}");
             assert_eq!(final_count, initial_count, "{context}, and later ones");
             assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{context}");
+            assert!(seed != 8 || initial_count <= 50, "{context}");
             (initial_count <= max_usual_count).then_some(()).ok_or(context)
         });
     }
