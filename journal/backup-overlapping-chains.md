@@ -11,4 +11,7 @@
 
 **Tests.** `chain_that_ends_after_its_successor_holds_the_last_cut`, `restart_continues_the_previous_chain_until_it_reaches_the_next_base`.
 
+**Open.** The tester's script still found one gap in 228 restarts, on a loaded machine, and its output was lost. The script stops the backup just after its last restart,
+perhaps before the previous chain has caught up. 60 runs of only that step on a quieter machine showed none.
+
 **Cost.** A restore lists the manifests of one more chain, and fails if the store refuses that.

@@ -8,7 +8,7 @@
 | `{"version": 0}` on an absent row that a `first_of` had skipped failed as "exists = true is false" | The client replaced a version condition on a written row by `exists`, and counted every alternative as written | It drops the condition if the row was absent, because the check of the read already tests it |
 | A sold-out checkout that read a busy row ended with `timeout` after 76 to 208 attempts | The failed commit released the reservation, so the queued additions invalidated the confirming read every time | After an unconfirmed failure, the next attempt tests its writes while it still holds the reservation |
 | By the code, a failed `insert` into a table without `read` was reported as `permission_denied` | The confirming read needs that action | If the rows cannot be read, or exceed one response, the commit is sent with ordered writes (R44), whose failure needs no confirmation. The home now also awaits the checks of ranges |
-| After those fixes, a model tester of them got `permission_denied` for a labelled failure with `return_on_failure` on a busy row, and for a read after a failing write. An interactive one still reran up to 137 times | Those paths also read the earlier writes' rows, and an ordered failure omits a row with pending additions | The client sends a probe: the operations up to the failed one, in order, and then a check that is always false. A probe or an ordered commit first reads the rows to return, so the server waits for their additions |
+| After those fixes, a model tester of them got `permission_denied` for a labelled failure with `return_on_failure` on a busy row, and for a read after a failing write. An interactive one still reran up to 137 times | Those paths also read the earlier writes' rows, and an ordered failure omits a row with pending additions | The client sends a probe: the operations in order, and then a check that is always false. A probe or an ordered commit first reads the rows to return, so the server waits for their additions |
 | A principal with only `read` got `permission_denied` from `transact` under contention | The retry named a reservation that the servers had refused | The retry fetches the earlier reads in one request, which needs no validation |
 
 **Tests.** The scenarios of `hot_rows::failing_writes`, and `failed_insert_into_an_unreadable_table_is_confirmed_by_an_ordered_commit`,
@@ -16,6 +16,9 @@
 
 **Cost.** An attempt that follows an unconfirmed failure holds its reservation for one more round trip. A reader's retry logs a denied request, and one whose reads depend
 on busy rows can still need several attempts.
+
+**A failed attempt.** The first probe ended at the failed operation. A model tester got `invalid_request` from it where an order named a later `first_of`
+(`storefront_gets_its_failure_although_the_order_names_a_later_choice`).
 
 **Rejected.** Ordering every commit would log an intent for each sold-out checkout, and cannot return a row that has pending additions. Testing before the commit alone
 fails for a principal that may insert but not read.

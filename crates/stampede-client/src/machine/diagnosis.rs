@@ -55,7 +55,7 @@ pub(super) fn find_failed_operation<'a>(
 }
 
 /// Like [`find_failed_operation`], with the operation's index.
-pub(super) fn locate_failed_operation<'a>(
+fn locate_failed_operation<'a>(
     operations: &'a Transaction,
     error: &Error,
 ) -> Option<(u32, Operation<'a>)> {
@@ -177,7 +177,7 @@ impl Diagnosis {
             Err(failure)
                 if failure.error.code == ErrorCode::PermissionDenied
                     && let Some(failed) =
-                        locate_failed_operation(operations, &self.failure.error) =>
+                        find_failed_operation(operations, &self.failure.error) =>
             {
                 self.probe = Some(Probe::new(Transaction::new(), operations, failed));
                 return None;

@@ -14,7 +14,7 @@ use stampede_protocol::{Consistency, Operation, OperationKind, OperationResult, 
 use super::abandoned_reads::ReadHandle;
 use super::diagnosis::{
     Diagnosis, DiagnosisResult, append_failure_reads, create_earlier_reads, create_fallible_reads,
-    find_failed_operation, find_first_error, locate_failed_operation,
+    find_failed_operation, find_first_error,
 };
 use super::idempotency::{KeyClaim, Settlement, Verdict, create_function_failure};
 use super::probe::{Probe, append_returned_row_reads};
@@ -280,7 +280,9 @@ impl InteractiveState {
 
     fn start_probe(&mut self, write_error: Error) -> Step {
         let writes = self.workspace.get_writes();
-        let Some(failed) = locate_failed_operation(writes, &write_error) else {
+        // A placeholder may name a write that is not buffered yet.
+        let failed = find_failed_operation(writes, &write_error);
+        let Some(failed) = failed.filter(|_| writes.validate().is_ok()) else {
             return self.report_write_error(write_error);
         };
         let probe = Probe::new(self.workspace.create_validation(), writes, failed);

@@ -16,22 +16,19 @@ pub(super) struct Probe {
 }
 
 impl Probe {
-    /// Tests `checks`, and then `operations` up to `failed`, which has `index` and whose table is readable.
-    pub fn new(
-        checks: Transaction,
-        operations: &Transaction,
-        (index, failed): (u32, Operation),
-    ) -> Self {
-        let (mut transaction, mut tested) = (checks, Transaction::new());
+    /// Tests `checks`, and then `operations`, of which `failed` has failed and has a readable table. The later
+    /// ones stay, because a placeholder may name them.
+    pub fn new(checks: Transaction, operations: &Transaction, failed: Operation) -> Self {
+        let mut transaction = checks;
         append_returned_row_reads(&mut transaction, &failed);
         let prefix_count = transaction.get_operation_count();
-        operations.iterate().take(index as usize + 1).for_each(|operation| tested.push(&operation));
-        transaction.append_renumbered(&tested);
+        transaction.append_renumbered(operations);
         let table = &String::from_utf8_lossy(failed.table);
         let row = RowKey { table, key: failed.key, sort_key: failed.sort_key };
         transaction.check(row).if_exists(true).if_exists(false);
         transaction.order_failures(prefix_count);
-        Self { transaction, prefix_count: prefix_count as u32, tested_count: index + 1 }
+        let tested_count = operations.get_operation_count() as u32;
+        Self { transaction, prefix_count: prefix_count as u32, tested_count }
     }
 
     /// Returns the error of the first tested operation that fails while the checks hold, if one does.

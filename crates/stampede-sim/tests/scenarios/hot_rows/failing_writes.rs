@@ -5,6 +5,7 @@ use std::time::Duration;
 use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use stampede_client::{Commit, ErrorCode, Failure, TransactionOptions};
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::placeholder::Placeholder;
 use stampede_protocol::principal::{Action, Principal, PrincipalDefinition};
 use stampede_protocol::{Comparison, Row, Scan, ScanPage, Transaction};
 use stampede_sim::{Options, Simulation};
@@ -219,6 +220,23 @@ fn storefront_that_cannot_read_orders_reports_a_busy_sold_out_item_within_four_a
         assert_sold_out(&failure);
         // An outdated read, an unconfirmed failure, an ordered one without its row, and one with it.
         assert!(failure.attempt_count <= 4, "{failure:?}");
+    }
+}
+
+#[test]
+fn storefront_gets_its_failure_although_the_order_names_a_later_choice() {
+    let (mut simulation, sale) = create_storefront();
+    let mut checkout = Transaction::new();
+    checkout.insert(("orders", "ann"), &Row::new().with("warehouse", Placeholder::Chosen(2)));
+    let mut update = checkout.update(("stock", "boots", "east"));
+    update.add("available", -1).if_field("available", Comparison::Gte, 1);
+    update.return_on_failure().set_label("sold_out");
+    take_two_units(&mut checkout, &["west", "north"]);
+    for _ in 0..10 {
+        start_sales(&mut simulation, &sale);
+        let ticket = simulation.start_transaction(1, &checkout);
+        start_sales(&mut simulation, &sale);
+        assert_sold_out(&simulation.wait_for_transaction(ticket).unwrap_err());
     }
 }
 
