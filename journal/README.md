@@ -73,6 +73,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [production-sale](production-sale.md) | The main benchmark: a baseline of 50,000 tx/s against a roofline of 400,000 |
 | [profile-guided-builds](profile-guided-builds.md) | A committed profile saves 8 to 12% of the CPU time of every release build |
 | [roofline](roofline.md) | The baseline, and the cost of each type of transaction |
+| [where-the-time-goes](where-the-time-goes.md) | `production-sale` on 64 machines: a checkout takes 10 to 14 times its limit, nearly all of it waiting |
 | [prefetching](prefetching.md) | Cache misses of a batch overlap: about 230 ns each become 7 |
 | [cache-misses](cache-misses.md) | The engine's own tables are prefetched too, for 4%. The roofline from what a transaction must do |
 | [write-path](write-path.md) | Why saturated `flash-sale` fell, 3% regained, and five attempts without a gain |
