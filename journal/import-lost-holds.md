@@ -9,21 +9,25 @@
 | 7 to 12% of the units were lost if the stock row had `on_expire` too | It was written in key order with the holds, and replaced the units of those that had expired |
 | A bad line in a pipe left the stock without its holds | Such rows were written only after a valid input |
 
-**Fix.** The deletion had one purpose: no hold of an earlier import may expire between the writes of the stock and of the holds. Writing each hold with a lifetime of at least an hour achieves that too, and loses nothing.
-The import then writes the updated rows again, and sets the real lifetimes. That last write changes only the lifetime, and only of a row that exists. The first two steps use the import's mode, and all run after a bad line too.
+**Fix.** Each row with `on_expire`, and each row that one updates, is written once, with the lifetime of its line. Several lines of such a row are merged first.
 
-The first version of this fix set the lifetime by writing the whole hold again. That brought back a hold which a payment had deleted in between, so its units were both sold and returned
-(`hold_that_is_paid_during_the_import_is_not_written_again`). It also counted each write of a hold as a record in its error message.
-
-A model tester then found three faults of writing twice: the second write gave a lifetime to a hold that a client had made permanent, its condition needed `read`, and the second
-write of the stock row undid the checkouts in between, as it did in 0.2.0. So one transaction now writes the holds of a key and the rows that they update, and the check of a file finds those rows in advance
-(`import_of_a_file_undoes_no_write_to_a_hold_or_its_stock_row`, `import_of_holds_needs_no_read`).
-
-**Limit.** A key whose rows exceed one transaction needs `read`. If none of its holds is stored, each is written once, after the stock
-(`payment_outlasts_an_import_of_more_holds_than_one_transaction_takes`). Otherwise the three steps remain, and with them the first fault. A pipe cannot be read in advance, so its stock rows are still written twice.
+- The whole input is checked before the first write, which finds those rows. A pipe is copied to a file for that: any row may turn out to be a stock row at the last line, so none can be written earlier.
+- One transaction writes those rows of a key. If they exceed one, each row follows the rows that it updates, so a new hold may expire at any time.
+- That leaves a stored hold that expires after its stock row is written and before it is replaced. So the import scans their lifetimes, and replaces them in the order of expiry.
+  It starts only if each has a second for every transaction up to its own, and else waits until those have expired. If it is still late, it fails and says so.
 
 An import that failed after some writes also exited with 4, which says that nothing was written. It now exits with 1.
 
-**Cost.** Each hold of such a key is written twice, where it was deleted and written. After an interruption in that step, holds live up to an hour longer, unless the import is repeated.
+**Attempts that failed.** A model tester broke each.
 
-**Tests.** `import_that_is_denied_keeps_the_stored_holds`, and `data_commands::import_holds`.
+| Attempt | Fault |
+|---|---|
+| Write each hold with a lifetime of an hour, then the stock, then the hold again | It brought back a hold that a payment had deleted in between |
+| Set only the lifetime in the last write, if the row exists | It gave a lifetime to a hold that a client had made permanent. The second write of the stock undid checkouts |
+| One transaction for a key, and those three steps only for a pipe or a large key | The same faults there. With `--merge`, two lines of a hold fell into two batches, and it expired twice |
+
+**Cost.** A pipe needs its size in `TMPDIR`, and nothing is written until it ends. The transactions of a large key run one after the other, after a scan of its holds' table in that partition, which needs `read`.
+
+**Limit.** Rows whose `on_expire`s form a cycle are kept in one transaction only up to 4,096 rows and 8 MiB.
+
+**Tests.** `import_that_is_denied_keeps_the_stored_holds`, `hold_batches::tests` and `data_commands::import_holds`.

@@ -97,8 +97,9 @@ def test_repeated_import_returns_a_hold_once(private_servers, table):
         with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as process:
             for line in [{**stock, "row": {"available": 0}}, hold, *[filler] * 50]:
                 print(json.dumps(line), file=process.stdin, flush=True)
+            process.stdin.close()
             while client.get(table, "lamp", "east") is None:
-                time.sleep(0.01)
+                pass
             expire_hold()
         expire_hold()
         assert client.get(table, "lamp", "east") == {"available": 1}

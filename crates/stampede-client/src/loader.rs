@@ -42,7 +42,6 @@ pub struct Loader {
     client: Client,
     /// If set, batches read their rows instead of executing.
     row_check: Option<RowCheck>,
-    skips_failed_conditions: bool,
     /// Indexed by partition id.
     partitions: Vec<PartitionQueue>,
     batch_bytes: usize,
@@ -77,7 +76,6 @@ impl Loader {
         Ok(Self {
             client,
             row_check: None,
-            skips_failed_conditions: false,
             partitions: vec![PartitionQueue::default(); partition_count],
             batch_bytes: (BUFFER_BYTES / partition_count).min(MAX_BATCH_BYTES),
             running: JoinSet::new(),
@@ -92,11 +90,6 @@ impl Loader {
     /// `row_check` if it exists, and reports an error of that function like one of a batch.
     pub async fn new_dry_run(client: Client, row_check: RowCheck) -> Result<Self, Error> {
         Ok(Self { row_check: Some(row_check), ..Self::new(client).await? })
-    }
-
-    /// Creates a loader that skips each operation whose condition fails, and counts it as committed.
-    pub async fn new_skipping_failed_conditions(client: Client) -> Result<Self, Error> {
-        Ok(Self { skips_failed_conditions: true, ..Self::new(client).await? })
     }
 
     /// Queues each operation of `operations`, independently of the others. Waits while too many
@@ -173,10 +166,8 @@ impl Loader {
         let (batch, row_hashes) = (mem::take(&mut queue.batch), mem::take(&mut queue.row_hashes));
         self.running_row_hashes.extend(&row_hashes);
         let (client, row_check) = (self.client.clone(), self.row_check);
-        let skips_failed_conditions = self.skips_failed_conditions;
         self.running.spawn(async move {
-            let latency =
-                execute_batch(&client, &batch, row_check, skips_failed_conditions).await?;
+            let latency = execute_batch(&client, &batch, row_check).await?;
             Ok(CommittedBatch { partition_index: index, row_hashes, latency })
         });
         Ok(())
@@ -205,14 +196,10 @@ async fn execute_batch(
     client: &Client,
     batch: &Transaction,
     row_check: Option<RowCheck>,
-    skips_failed_conditions: bool,
 ) -> Result<Duration, Error> {
     let start = Instant::now();
     let options = TransactionOptions::default().with_timeout(BATCH_TIMEOUT);
     let gets = row_check.map(|_| create_gets(batch));
-    let is_skipped = |failure: &Failure| {
-        skips_failed_conditions && failure.error.code == ErrorCode::ConditionFailed
-    };
     loop {
         match client.execute_with(gets.as_ref().unwrap_or(batch), &options).await {
             Ok(commit) => {
@@ -227,7 +214,7 @@ async fn execute_batch(
             }
             // The rows that a batch reads or replaces count toward a limit, and only the server knows their size.
             Err(failure)
-                if (failure.error.code == ErrorCode::LimitExceeded || is_skipped(&failure))
+                if failure.error.code == ErrorCode::LimitExceeded
                     && batch.get_operation_count() > 1 =>
             {
                 let mut halves = [Transaction::new(), Transaction::new()];
@@ -236,12 +223,10 @@ async fn execute_batch(
                     halves[usize::from(index >= split_index)].push(&operation);
                 }
                 for half in &halves {
-                    Box::pin(execute_batch(client, half, row_check, skips_failed_conditions))
-                        .await?;
+                    Box::pin(execute_batch(client, half, row_check)).await?;
                 }
                 return Ok(start.elapsed());
             }
-            Err(failure) if is_skipped(&failure) => return Ok(start.elapsed()),
             Err(failure) => return Err(failure.error),
         }
     }

@@ -163,7 +163,7 @@ async fn import_keeps_the_last_row_of_each_key_and_checks_a_file_first() {
     let lines = "{\"table\":\"t\",\"key\":\"k\",\"row\":{\"n\":1}}\nbroken\n";
     let partial = run_with_input(&cluster, "import -", lines).await;
     partial.assert_failure(2, "line 2: invalid JSON");
-    assert_eq!(run_line(&cluster, "get t k").await.into_json(), json!({"n": 1}));
+    assert_eq!(run_line(&cluster, "get t k").await.into_json(), json!(null));
 }
 
 #[tokio::test]

@@ -260,68 +260,69 @@ async fn backup_counts_no_cancelled_key_as_a_row() {
     assert!(summary.contains("saved 0 rows"), "{summary}");
 }
 
-#[tokio::test]
-async fn key_that_is_sent_during_an_import_from_a_pipe_is_expired() {
+/// Starts an import from a pipe, and returns once it has written the row `first` of `table`. Many sequential writes
+/// precede the row `last`. Each line ends with `extra_fields`.
+async fn start_long_import(
+    cluster: &TestCluster,
+    table: &str,
+    extra_fields: &str,
+) -> tokio::process::Child {
     use tokio::io::AsyncWriteExt;
 
+    let mut command = tokio::process::Command::new(crate::harness::EXECUTABLE);
+    command.args(["import", "-", "--cluster", &cluster.get_addresses().join(",")]);
+    let mut child = command.stdin(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let (mut input, row) =
+        (child.stdin.take().unwrap(), serde_json::json!({"padding": "x".repeat(70_000)}));
+    for key in ["first"; 300].into_iter().chain(["last"]) {
+        let line = format!(
+            "{{\"table\": \"{table}\", \"key\": \"{key}\", \"row\": {row}{extra_fields}}}\n"
+        );
+        input.write_all(line.as_bytes()).await.unwrap();
+    }
+    drop(input);
+    let client = cluster.connect().await;
+    while client.get((table, "first")).await.unwrap().is_none() {
+        assert!(child.try_wait().unwrap().is_none_or(|status| status.success()));
+    }
+    child
+}
+
+#[tokio::test]
+async fn key_that_is_sent_during_an_import_from_a_pipe_is_expired() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
-    // A line of this size is imported without waiting for the next.
-    let row = serde_json::json!({"padding": "x".repeat(300_000)});
     for (table, version) in [("plain", ""), ("exported", r#", "version": 1"#)] {
-        let mut command = tokio::process::Command::new(crate::harness::EXECUTABLE);
-        command.args(["import", "-", "--cluster", &cluster.get_addresses().join(",")]);
-        let mut child =
-            command.stdin(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
-        let mut input = child.stdin.take().unwrap();
-        let mut write_line = async |key: &str| {
-            let line = format!(
-                "{{\"table\": \"{table}\", \"key\": \"{key}\", \"row\": {row}{version}}}\n"
-            );
-            input.write_all(line.as_bytes()).await.unwrap();
+        let mut child = start_long_import(&cluster, table, version).await;
+        let send_signal = |name: &str| {
+            let process_id = child.id().unwrap().to_string();
+            let status = std::process::Command::new("kill").args([name, &process_id]).status();
+            assert!(status.unwrap().success());
         };
-        wait_until("the first row is imported", async || {
-            write_line("first").await;
-            client.get((table, "first")).await.unwrap().is_some()
-        })
-        .await;
+        let mut sent_at = Instant::now();
+        send_signal("-STOP");
         wait_until("the covered period reaches a second", async || {
             let status = get_status(&client, "undated", None).await;
             matches!(status, Status::Expired { covered_period: Some(period) } if period.as_secs() >= 1)
         })
         .await;
-        let sent_at = Some(Instant::now());
-        write_line("paid").await;
-        drop(input);
+        if client.get((table, "last")).await.unwrap().is_none() {
+            sent_at = Instant::now();
+        }
+        send_signal("-CONT");
         assert!(child.wait().await.unwrap().success());
-        let status = get_status(&client, table, sent_at).await;
+        let status = get_status(&client, table, Some(sent_at)).await;
         assert!(matches!(status, Status::Expired { .. }), "{table}: {status:?}");
     }
 }
 
 #[tokio::test]
 async fn import_from_a_pipe_outlasts_an_outage() {
-    use tokio::io::AsyncWriteExt;
-
     let mut cluster = TestCluster::start().await;
-    let client = cluster.connect().await;
-    let row = serde_json::json!({"padding": "x".repeat(300_000)});
-    let line = format!("{{\"table\": \"t\", \"key\": \"k\", \"row\": {row}, \"version\": 1}}\n");
-    let mut command = tokio::process::Command::new(crate::harness::EXECUTABLE);
-    command.args(["import", "-", "--cluster", &cluster.get_addresses().join(",")]);
-    let mut child = command.stdin(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
-    let mut input = child.stdin.take().unwrap();
-    wait_until("the first row is imported", async || {
-        input.write_all(line.as_bytes()).await.unwrap();
-        client.get(("t", "k")).await.is_ok_and(|row| row.is_some())
-    })
-    .await;
+    let mut child = start_long_import(&cluster, "t", r#", "version": 1"#).await;
     (0..2).for_each(|index| cluster.pause_server(index));
-    let write_last_line = async move { input.write_all(line.as_bytes()).await };
-    let (result, ()) = tokio::join!(write_last_line, async {
-        // This exceeds the timeout of one request.
-        tokio::time::sleep(std::time::Duration::from_secs(7)).await;
-        (0..2).for_each(|index| cluster.resume_server(index));
-    });
-    assert!(child.wait().await.unwrap().success() && result.is_ok());
+    // This exceeds the timeout of one request.
+    tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+    (0..2).for_each(|index| cluster.resume_server(index));
+    assert!(child.wait().await.unwrap().success());
 }

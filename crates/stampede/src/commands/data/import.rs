@@ -1,8 +1,8 @@
 //! `stampede import`.
 
 mod deferred_rows;
+mod hold_batches;
 mod key_expiry;
-mod pipe_copy;
 mod stored_expiry;
 mod write_mode;
 
@@ -27,12 +27,10 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
-use self::deferred_rows::{DeferredRows, UpdatedRows};
+use self::deferred_rows::DeferredRows;
 use self::key_expiry::KeyExpiry;
-use self::pipe_copy::PipeCopy;
 use self::stored_expiry::check_no_row_expires;
 use self::write_mode::{WriteMode, check_no_field_is_removed};
-use super::open_input;
 use crate::cluster_arguments::ClusterArguments;
 use crate::exit::{PartialWrite, UsageError};
 use crate::json_error::JsonErrorForm;
@@ -110,48 +108,30 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
     let client = if arguments.dry_run { None } else { Some(arguments.cluster.connect().await?) };
     let source = block_in_place(|| RowSource::open(arguments))?;
     let mode = arguments.get_write_mode(&source);
-    let (mut counts, mut updated_rows) = (KeyCounts::default(), UpdatedRows::default());
-    if source.length.is_some() || arguments.dry_run {
-        let comparison_client = match &client {
-            _ if mode != WriteMode::Checked => None,
-            Some(client) => Some(client.clone()),
-            None if arguments.cluster.cluster.is_empty() => {
-                eprintln!(
-                    "warning: pass --cluster to check whether the import would remove fields"
-                );
-                None
-            }
-            None => Some(arguments.cluster.connect().await?),
-        };
-        counts = check_rows(
-            &source,
-            arguments.table.as_deref().zip(comparison_client),
-            &mut updated_rows,
-        )
-        .await
-        .context("no row was written")?;
-    }
+    let comparison_client = match &client {
+        _ if mode != WriteMode::Checked => None,
+        Some(client) => Some(client.clone()),
+        None if arguments.cluster.cluster.is_empty() => {
+            eprintln!("warning: pass --cluster to check whether the import would remove fields");
+            None
+        }
+        None => Some(arguments.cluster.connect().await?),
+    };
+    let (comparison, mut deferred_rows) =
+        (arguments.table.as_deref().zip(comparison_client), DeferredRows::default());
+    let counts =
+        check_rows(&source, comparison, &mut deferred_rows).await.context("no row was written")?;
     if let Some(client) = client {
-        let is_checked = source.length.is_some();
         let mut loader = Loader::new(client.clone()).await?;
-        let loaded = load_rows(
-            source,
-            mode,
-            is_checked.then_some(updated_rows),
-            !arguments.keep_keys,
-            &client,
-            &mut loader,
-        )
-        .await;
-        let loaded_counts = loaded.with_context(|| {
+        let result =
+            load_rows(source, mode, deferred_rows, !arguments.keep_keys, &client, &mut loader)
+                .await;
+        result.with_context(|| {
             PartialWrite(format!(
                 "stopped after writing at least {} records",
                 loader.get_committed_count()
             ))
         })?;
-        if !is_checked {
-            counts = loaded_counts;
-        }
     }
     print_counts(arguments, mode, counts)
 }
@@ -160,14 +140,14 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
 async fn check_rows(
     source: &RowSource,
     comparison: Option<(&str, Client)>,
-    updated_rows: &mut UpdatedRows,
+    deferred_rows: &mut DeferredRows,
 ) -> anyhow::Result<KeyCounts> {
-    let bar = create_progress_bar("checking", source.length);
+    let bar = create_progress_bar("checking", Some(source.length));
     let key_counter = Some(KeyCounter::default());
     let Some((table, client)) = comparison else {
         return block_in_place(|| {
             source.read_rows(&bar, key_counter, |put| {
-                put.iterate().for_each(|put| updated_rows.add_updates(&put));
+                put.iterate().for_each(|put| deferred_rows.register_put(&put));
                 true
             })
         });
@@ -216,32 +196,30 @@ fn print_counts(arguments: &Arguments, mode: WriteMode, counts: KeyCounts) -> an
     print_line(format!("{verb} {} rows", HumanCount(row_count)))
 }
 
-/// If a line is invalid, every row before it is written. `updated_rows` is `None` unless the input was checked.
+/// Writes the records of `source`, whose check has filled `deferred_rows`.
 async fn load_rows(
     source: RowSource,
     mode: WriteMode,
-    updated_rows: Option<UpdatedRows>,
+    mut deferred_rows: DeferredRows,
     expires_keys: bool,
     client: &Client,
     loader: &mut Loader,
-) -> anyhow::Result<KeyCounts> {
+) -> anyhow::Result<()> {
     let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
-    let bar = create_progress_bar("importing", source.length);
+    let bar = create_progress_bar("importing", Some(source.length));
     let parser_bar = bar.clone();
-    let key_counter = updated_rows.is_none().then(KeyCounter::default);
     let (is_export, modification_time) = (Arc::clone(&source.is_export), source.modification_time);
     let start_expiry =
         || KeyExpiry::start(client, is_export.get() == Some(&true), modification_time);
     let parser = spawn_blocking(move || {
-        let (mut chunk, mut deferred_rows) =
-            (Transaction::new(), DeferredRows::new(mode, updated_rows));
-        let result = source.read_rows(&parser_bar, key_counter, |put| {
-            put.iterate().for_each(|operation| deferred_rows.route_put(&operation, &mut chunk));
+        let mut chunk = Transaction::new();
+        let result = source.read_rows(&parser_bar, None, |put| {
+            put.iterate().for_each(|put| deferred_rows.route_put(mode, &put, &mut chunk));
             chunk.as_bytes().len() < CHUNK_BYTES
                 || sender.blocking_send(std::mem::take(&mut chunk)).is_ok()
         });
         _ = sender.blocking_send(chunk);
-        (result, deferred_rows, source)
+        (result.map(drop), deferred_rows)
     });
     let mut expiry = None;
     while let Some(chunk) = chunks.recv().await {
@@ -251,16 +229,15 @@ async fn load_rows(
         loader.add(&mode.create_writes(&chunk)).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
     }
-    let (result, deferred_rows, source) = parser.await?;
+    let (result, deferred_rows) = parser.await?;
     loader.finish().await?;
-    if !deferred_rows.is_empty() {
+    if result.is_ok() && !deferred_rows.is_empty() {
         if expires_keys && expiry.is_none() {
             expiry = Some(start_expiry().await?);
         }
-        deferred_rows.write_rows(source, client).await?;
+        deferred_rows.write_rows(mode, client, loader).await?;
     }
     let end_time = Instant::now();
-    loader.finish().await?;
     if let Some(expiry) = expiry {
         expiry.finish(client, end_time, result.is_ok()).await?;
     }
@@ -319,12 +296,9 @@ impl Arguments {
 /// The input, and how to parse it.
 struct RowSource {
     path: PathBuf,
-    /// A copy of CSV from a pipe, which must be read more than once.
-    spool_file: Option<File>,
-    /// Receives JSON Lines from a pipe.
-    pipe_copy: Option<PipeCopy>,
-    /// `None` for input that can be read only once.
-    length: Option<u64>,
+    /// The file, or a copy of input that can be read only once.
+    file: File,
+    length: u64,
     /// `None` for a pipe.
     modification_time: Option<SystemTime>,
     /// [`RowReader::is_export`], once a row has been read.
@@ -335,51 +309,41 @@ struct RowSource {
 }
 
 impl RowSource {
-    /// Infers and prints the types of a CSV file.
+    /// Reads a pipe to its end. Infers and prints the types of a CSV file.
     fn open(arguments: &Arguments) -> anyhow::Result<Self> {
-        let path = arguments.file.clone();
-        let is_stdin = path == *"-";
-        let metadata = if is_stdin {
-            io::stdin().as_fd().try_clone_to_owned().and_then(|stdin| File::from(stdin).metadata())
+        let (path, csv_options) = (arguments.file.clone(), arguments.get_csv_options()?);
+        let file = if path == *"-" {
+            io::stdin().as_fd().try_clone_to_owned().map(File::from)
         } else {
-            path.metadata()
+            File::open(&path)
         };
-        let metadata = metadata.ok().filter(|metadata| metadata.is_file());
-        let length = metadata.as_ref().filter(|_| !is_stdin).map(|metadata| metadata.len());
+        let mut file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        let metadata = file.metadata().ok().filter(|metadata| metadata.is_file());
+        if metadata.is_none() || file.stream_position()? > 0 {
+            let context = || {
+                format!("no row was written: cannot copy {} to a file in TMPDIR", path.display())
+            };
+            let mut input = create_progress_bar("receiving", None).wrap_read(file);
+            file = tempfile::tempfile().with_context(context)?;
+            io::copy(&mut input, &mut file).with_context(context)?;
+        }
         let mut source = Self {
             path,
-            spool_file: None,
-            pipe_copy: None,
-            length,
+            length: file.metadata()?.len(),
+            file,
             modification_time: metadata.and_then(|metadata| metadata.modified().ok()),
             is_export: Arc::default(),
             encoding: arguments.encoding,
             schema: None,
         };
-        if let Some(options) = arguments.get_csv_options()? {
+        if let Some(options) = csv_options {
             source.infer_schema(options).context("no row was written")?;
         }
-        source.pipe_copy = source.length.is_none().then(PipeCopy::new);
         Ok(source)
     }
 
-    /// Returns a source of the same records, once all have been read.
-    fn into_repeatable(mut self) -> anyhow::Result<Self> {
-        if let Some(copy) = self.pipe_copy.take() {
-            let context = "rows with on_expire from a pipe need a copy of the input in TMPDIR";
-            self.spool_file = Some(copy.into_file().context(context)?);
-        }
-        Ok(self)
-    }
-
     fn infer_schema(&mut self, options: CsvOptions) -> anyhow::Result<()> {
-        if self.length.is_none() {
-            let context = "cannot copy the input to a temporary file in TMPDIR";
-            let mut input = open_input(&self.path)?;
-            let file = self.spool_file.insert(tempfile::tempfile().context(context)?);
-            self.length = Some(io::copy(&mut input, file).context(context)?);
-        }
-        let input = self.open_text(&create_progress_bar("inferring types", self.length))?;
+        let input = self.open_text(&create_progress_bar("inferring types", Some(self.length)))?;
         let schema =
             CsvSchema::infer_from(input, options).map_err(|error| self.convert_error(error))?;
         let fields = schema.iterate_field_types().map(|(name, kind)| format!("{name:?} {kind}"));
@@ -392,14 +356,8 @@ impl RowSource {
     }
 
     fn open_text(&self, bar: &ProgressBar) -> anyhow::Result<impl Read + use<>> {
-        let input = match self.spool_file.as_ref() {
-            Some(mut file) => {
-                file.rewind()?;
-                Box::new(file.try_clone()?)
-            }
-            None if let Some(copy) = &self.pipe_copy => copy.wrap_reader(open_input(&self.path)?),
-            None => open_input(&self.path)?,
-        };
+        let mut input = self.file.try_clone()?;
+        input.rewind()?;
         Ok(decode_text(bar.wrap_read(input), self.encoding))
     }
 

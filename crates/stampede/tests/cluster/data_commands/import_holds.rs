@@ -56,14 +56,14 @@ async fn hold_returns_its_unit_to_a_row_that_has_on_expire_itself() {
 }
 
 #[tokio::test]
-async fn holds_before_a_bad_line_of_a_pipe_are_written() {
+async fn bad_line_of_a_pipe_leaves_the_stock_and_its_holds_unwritten() {
     let cluster = TestCluster::start().await;
     let stock = r#"{"table": "stock", "key": "lamp", "row": {"available": 9}}"#;
     let lines =
         format!("{}{stock}\n{{\"table\": \"ord", create_hold("holds", json!({}), 1, "stock"));
     run_with_input(&cluster, "import -", &lines).await.assert_failure(2, "line 3");
-    wait_for_expiry(&cluster, "holds").await;
-    assert_eq!(read_row(&cluster, "stock").await, json!({"available": 10}));
+    assert_eq!(read_row(&cluster, "holds").await, json!(null));
+    assert_eq!(read_row(&cluster, "stock").await, json!(null));
 }
 
 #[tokio::test]
@@ -86,7 +86,7 @@ async fn hold_that_is_paid_during_the_import_is_not_written_again() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     let mut lines = create_hold("holds", json!({}), 600_000, "stock");
-    // These are written between the first write of the hold and the one that sets its lifetime.
+    // These would separate two writes of the hold.
     for index in 0..60 {
         let row = json!({"padding": "x".repeat(100_000)});
         lines += &create_hold(&format!("pad{index:02}"), row, 600_000, "warehouse");
@@ -104,6 +104,15 @@ async fn hold_that_is_paid_during_the_import_is_not_written_again() {
 
 #[tokio::test]
 async fn import_of_a_file_undoes_no_write_to_a_hold_or_its_stock_row() {
+    check_import_undoes_no_write(false).await;
+}
+
+#[tokio::test]
+async fn import_of_a_pipe_undoes_no_write_to_a_hold_or_its_stock_row() {
+    check_import_undoes_no_write(true).await;
+}
+
+async fn check_import_undoes_no_write(is_pipe: bool) {
     let cluster = TestCluster::start().await;
     let (client, file) = (cluster.connect().await, tempfile::NamedTempFile::new().unwrap());
     let stock = json!({"table": "stock", "key": "lamp", "row": {"available": 1}});
@@ -113,13 +122,14 @@ async fn import_of_a_file_undoes_no_write_to_a_hold_or_its_stock_row() {
         let row = json!({"padding": "x".repeat(70_000)});
         lines += &format!("{}\n", json!({"table": "pad", "key": index.to_string(), "row": row}));
     }
-    std::fs::write(&file, lines).unwrap();
+    std::fs::write(&file, &lines).unwrap();
     let (mut checkout, mut payment) = (Transaction::new(), Transaction::new());
     checkout.update(("stock", "lamp")).add("available", -1).if_exists(true);
     payment.put(("holds", "lamp"), &Row::new().with("state", "paid")).if_exists(true);
-    let import = format!("import {} --keep-keys", file.path().display());
+    let (path, input) = if is_pipe { ("-", &*lines) } else { (file.path().to_str().unwrap(), "") };
+    let import = format!("import {path} --keep-keys");
     tokio::join!(
-        async { run_line(&cluster, &import).await.into_stdout() },
+        async { run_with_input(&cluster, &import, input).await.into_stdout() },
         async { while client.execute(&checkout).await.is_err() {} },
         async { while client.execute(&payment).await.is_err() {} },
     );
@@ -161,4 +171,61 @@ async fn payment_outlasts_an_import_of_more_holds_than_one_transaction_takes() {
         let other_hold = run_line(&cluster, "scan-table pad00").await.into_json();
         assert!(other_hold["ttl_ms"].as_u64().unwrap() <= ttl_ms);
     }
+}
+
+/// Returns the lines of an empty stock row, and of `hold_count` holds that each have `copy_count` lines.
+fn create_sale(hold_count: usize, ttl_ms: u64, copy_count: usize) -> String {
+    let stock = json!({"table": "stock", "key": "lamp", "row": {"available": 0}});
+    let row = json!({"note": "x".repeat(300)});
+    let mut hold: Value =
+        serde_json::from_str(&create_hold("holds", row, ttl_ms, "stock")).unwrap();
+    let holds = (0..hold_count).map(|index| {
+        hold["sort_key"] = json!(format!("{index:05}"));
+        format!("{hold}\n").repeat(1 + index % copy_count)
+    });
+    format!("{stock}\n{}", String::from_iter(holds))
+}
+
+async fn assert_returned_count(cluster: &TestCluster, expected_count: usize) {
+    wait_until("all holds have expired", async || {
+        run_line(cluster, "scan-table holds").await.into_stdout().is_empty()
+    })
+    .await;
+    assert_eq!(read_row(cluster, "stock").await, json!({"available": expected_count}));
+}
+
+#[tokio::test]
+async fn merge_returns_a_hold_with_several_lines_once() {
+    let cluster = TestCluster::start().await;
+    let lines = create_sale(10_000, 1, 5);
+    run_with_input(&cluster, "import - --merge --keep-keys", &lines).await.into_stdout();
+    assert_returned_count(&cluster, 10_000).await;
+}
+
+#[tokio::test]
+async fn repeated_import_returns_each_of_many_expiring_holds_once() {
+    let cluster = TestCluster::start().await;
+    // The holds of each import expire while the next one runs.
+    for ttl_ms in [300, 1000, 1] {
+        let lines = create_sale(10_000, ttl_ms, 1);
+        run_with_input(&cluster, "import - --keep-keys", &lines).await.into_stdout();
+    }
+    assert_returned_count(&cluster, 10_000).await;
+}
+
+#[tokio::test]
+async fn confirmed_hold_stays_permanent_beside_many_stored_holds() {
+    let cluster = TestCluster::start().await;
+    let (client, lines) = (cluster.connect().await, create_sale(10_000, 600_000, 1));
+    let last_line = lines.lines().next_back().unwrap();
+    run_with_input(&cluster, "import - --keep-keys", last_line).await.into_stdout();
+    let mut confirmation = Transaction::new();
+    confirmation.put(("holds", "lamp", "00000"), &Row::new().with("is_paid", true)).if_exists(true);
+    tokio::join!(
+        async { run_with_input(&cluster, "import - --keep-keys", &lines).await.into_stdout() },
+        async { while client.execute(&confirmation).await.is_err() {} },
+    );
+    let holds = run_line(&cluster, "scan-table holds").await.into_stdout();
+    let hold = holds.lines().find(|line| line.contains("is_paid")).unwrap();
+    assert!(!hold.contains("ttl_ms"), "{hold}");
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use indicatif::ProgressBar;
-use stampede_client::{Client, Error, ErrorCode, PartitionId, ScanPace, TableQuery};
+use stampede_client::{Client, Error, ErrorCode, PartitionId, ScanPace, TableQuery, TableRow};
 use tokio::task::block_in_place;
 
 use super::RowSource;
@@ -18,17 +18,12 @@ pub async fn check_no_row_expires(
     table: &str,
     partitions: &[PartitionId],
 ) -> anyhow::Result<()> {
-    let mut scan =
-        client.scan_partitions(TableQuery::new(table, &[])?, ScanPace::default(), partitions);
     let mut expiring_rows = BTreeSet::new();
-    while let Some(rows) = scan.read_rows().await? {
-        let rows = rows.into_iter().filter(|row| row.ttl_ms.is_some());
-        expiring_rows.extend(rows.map(|row| (row.key, row.sort_key)));
-    }
-    if let skipped_count @ 1.. = scan.get_skipped_count() {
-        let message = format!("cannot read the stored rows of {skipped_count} partitions");
-        return Err(Error::new(ErrorCode::Unavailable, message).into());
-    } else if expiring_rows.is_empty() {
+    visit_stored_rows(client, table, partitions, |row| {
+        expiring_rows.extend(row.ttl_ms.map(|_| (row.key, row.sort_key)));
+    })
+    .await?;
+    if expiring_rows.is_empty() {
         return Ok(());
     }
     let mut address = None;
@@ -47,4 +42,23 @@ pub async fn check_no_row_expires(
          make the rows permanent"
     );
     Err(Error::new(ErrorCode::InvalidRequest, message).into())
+}
+
+/// Passes each row of `table` in `partitions` to `visit`. Fails if a partition is unavailable.
+pub async fn visit_stored_rows(
+    client: &Client,
+    table: &str,
+    partitions: &[PartitionId],
+    mut visit: impl FnMut(TableRow),
+) -> anyhow::Result<()> {
+    let mut scan =
+        client.scan_partitions(TableQuery::new(table, &[])?, ScanPace::default(), partitions);
+    while let Some(rows) = scan.read_rows().await? {
+        rows.into_iter().for_each(&mut visit);
+    }
+    if let skipped_count @ 1.. = scan.get_skipped_count() {
+        let message = format!("cannot read the stored rows of {skipped_count} partitions");
+        return Err(Error::new(ErrorCode::Unavailable, message).into());
+    }
+    Ok(())
 }

@@ -1,7 +1,7 @@
 //! What an import does to the rows that exist.
 
 use stampede_client::{
-    Error, ErrorCode, OnExpire, Operation, OperationBuilder, RowRef, Transaction,
+    Error, ErrorCode, OnExpire, Operation, OperationBuilder, Row, RowRef, Transaction,
 };
 use stampede_protocol::quote_bytes;
 
@@ -27,34 +27,40 @@ impl WriteMode {
             return puts.clone();
         }
         let mut updates = Transaction::with_capacity(puts.as_bytes().len());
-        puts.iterate().for_each(|put| self.append_write(&put, put.ttl_ms, &mut updates));
+        for put in puts.iterate() {
+            let table = String::from_utf8_lossy(put.table);
+            let mut update = updates.update((&*table, put.key, put.sort_key));
+            set_expiry(&mut update, put.ttl_ms, put.get_on_expire());
+            for (name, value) in put.get_row().unwrap_or_default().iterate() {
+                update.set(name, value);
+            }
+        }
         updates
     }
+}
 
-    /// Appends the operation that writes the row of `put` with the lifetime `ttl_ms`.
-    pub fn append_write(self, put: &Operation, ttl_ms: Option<u64>, writes: &mut Transaction) {
-        let (table, row) = (String::from_utf8_lossy(put.table), put.get_row().unwrap_or_default());
-        let key = (&*table, put.key, put.sort_key);
-        if self == Self::Replace {
-            return set_expiry(&mut writes.put(key, row), put, ttl_ms);
-        }
-        let mut update = writes.update(key);
-        set_expiry(&mut update, put, ttl_ms);
-        for (name, value) in row.iterate() {
-            update.set(name, value);
-        }
-    }
+/// Returns one `put` whose merge has the effect of merging `earlier` and then `later`, which have the same row.
+pub fn merge_puts(earlier: &Operation, later: &Operation) -> Transaction {
+    let fields = [earlier, later].map(|put| put.get_row().unwrap_or_default().iterate());
+    let (row, mut merged) = (Row::from_iter(fields.into_iter().flatten()), Transaction::new());
+    let table = String::from_utf8_lossy(later.table);
+    set_expiry(
+        &mut merged.put((&*table, later.key, later.sort_key), &row),
+        later.ttl_ms.or(earlier.ttl_ms),
+        later.get_on_expire().or(earlier.get_on_expire()),
+    );
+    merged
 }
 
 fn set_expiry<const IS_UPDATE: bool>(
     write: &mut OperationBuilder<IS_UPDATE>,
-    put: &Operation,
     ttl_ms: Option<u64>,
+    on_expire: Option<&[u8]>,
 ) {
     if let Some(ttl_ms) = ttl_ms {
         write.set_ttl_ms(ttl_ms);
     }
-    if let Some(on_expire) = put.get_on_expire() {
+    if let Some(on_expire) = on_expire {
         write.set_on_expire(&OnExpire::from_bytes(on_expire));
     }
 }
