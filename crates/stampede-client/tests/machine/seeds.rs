@@ -72,6 +72,29 @@ fn unnamed_client_does_not_use_a_cluster_at_a_minority_of_its_seeds() {
 }
 
 #[test]
+fn unnamed_client_does_not_use_a_cluster_at_half_of_its_seeds() {
+    for (seeds, is_silent) in [(&[5, 1][..], false), (&[1, 5], true), (&[5, 1, 6, 2], false)] {
+        let mut harness = create_harness(seeds);
+        if is_silent {
+            harness.silent_servers.extend([5, 6]);
+        } else {
+            [5, 6].into_iter().for_each(|server| harness.kill_server(server));
+        }
+        harness.machine.execute(&create_write(), &Default::default(), ());
+        let error = harness.take_outcome().unwrap_err().error;
+        assert!(harness.requests.is_empty(), "the write was sent");
+        assert!(error.message.contains(&format!("of {} addresses", seeds.len())), "{error}");
+    }
+}
+
+#[test]
+fn unnamed_client_counts_a_dead_seed_that_its_cluster_lists() {
+    let mut harness = create_harness(&[2, 1]);
+    harness.kill_server(2);
+    assert_eq!(harness.execute(&create_write()).server, 1);
+}
+
+#[test]
 fn named_client_uses_only_the_seeds_of_its_cluster() {
     for index in 0..4 {
         let mut seeds = vec![1, 2, 3];

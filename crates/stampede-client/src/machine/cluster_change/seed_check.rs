@@ -1,7 +1,7 @@
 //! Asks the other seeds for their cluster, before a new client uses the first that has answered.
 //! It skips the seeds that the routing table of that cluster lists, which are usually all.
 //!
-//! Without a name, a cluster at a minority of the seeds may have taken over a retired address, and is refused.
+//! Without a name, a cluster without a majority of the seeds may have taken over a retired address, and is refused.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -98,7 +98,7 @@ impl SeedCheck {
         self.elapsed_time +=
             (now - std::mem::replace(&mut self.polled_at, now)).min(MAX_TURN_INTERVAL);
         self.response_time = self.response_time.max(links.get_response_time(self.first_link));
-        if cluster_name.is_none() && 2 * self.confirmation_count < self.seed_count {
+        if cluster_name.is_none() && 2 * self.confirmation_count <= self.seed_count {
             return self.pending_links.is_empty().then(|| Err(self.create_minority_error(router)));
         }
         let timeout = if 2 * self.confirmation_count > self.seed_count {
