@@ -19,7 +19,16 @@ Python and Java cancel before the application's next statement runs: a task is d
 
 **Cost.** One allocation for each call, and one pass over the request table for each batch of cancellations. The next write of the same rows waits for a status query, as after a timeout.
 
-**Limit.** Python's, Java's and Rust's own cancellations discard the result, so only a key of the caller can settle such a call.
+**Nested tasks.** Python 3.11's `wait_for`, and a `TaskGroup` in every version, run the call in a task of their own, and cancel it only in the next iteration of the loop. A model tester's following write was sent
+by then. So a write that conflicts with a running one of its loop first yields for eight iterations. Additions do not conflict with each other, so checkouts do not yield.
+
+| Option | Why not |
+|---|---|
+| Send it only after the running write has ended | One unavailable partition would block the writes of healthy rows, and a hot row would take one write for each round trip |
+| Yield while `all_tasks()` shows new cancellations | It visits every task for each such write, and never ends under steady cancellations |
+
+**Limit.** A task that is cancelled through more levels, or after other awaits of its parent, is still running when the next write starts. Python's, Java's and Rust's own cancellations discard the result, so only a key of the caller can settle such a call.
 
 **Tests.** `cancelled_write_has_its_id_and_cannot_overwrite_a_later_write` and `random_cancellations_hide_no_commit_and_overwrite_no_write_through_faults` in the simulator,
-and `test_cancelled_write_cannot_follow_a_later_write` in all five languages, and `test_write_that_directly_follows_a_cancellation_is_not_overwritten`.
+and `test_cancelled_write_cannot_follow_a_later_write` in all five languages, `test_write_that_directly_follows_a_cancellation_is_not_overwritten` and
+`test_write_is_not_overwritten_by_a_cancelled_task_that_waits_for_other_tasks`.

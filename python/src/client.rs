@@ -10,6 +10,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyString;
+use stampede_client::machine::{RowWrite, iterate_row_writes};
 use stampede_client::{
     Attempt, CallStep, Cancellation, ClientOptions, Commit, Error, ErrorCode, Failure,
     FunctionError, OperationResult, PreparedTransaction, ScanPace, Segment, StatusQuery,
@@ -99,9 +100,11 @@ impl Client {
         let (mut call, mut transaction) =
             (options.start_call(&self.client), operations.copy_transaction()?);
         transaction.set_retain_results(retain_results);
+        let row_writes = iterate_row_writes(transaction.as_bytes()).collect();
         Ok(create_commit_request(&self.runtime, call.get_cancellation().clone(), async move {
             decode_commit(call.execute(&transaction).await?, &transaction)
-        }))
+        })
+        .with_row_writes(row_writes))
     }
 
     /// The result is `str` unless `scope` is not UTF-8.
@@ -228,9 +231,11 @@ impl Prepared {
         let (prepared, transaction) = lock_mutex(&self.unsent).take().ok_or_else(|| {
             PyRuntimeError::new_err(format!("transaction {} was already sent", self.transaction_id))
         })?;
+        let row_writes = iterate_row_writes(transaction.as_bytes()).collect();
         Ok(create_commit_request(&self.runtime, prepared.get_cancellation().clone(), async move {
             decode_commit(prepared.execute(timeout).await?, &transaction)
-        }))
+        })
+        .with_row_writes(row_writes))
     }
 }
 
@@ -248,6 +253,8 @@ pub struct Handle {
     attempt_count: u32,
     /// `None` once the attempt has ended. No Python code runs under this lock.
     attempt: Mutex<Option<Box<Attempt>>>,
+    /// The rows of the writes that the attempt has received.
+    row_writes: Mutex<Vec<RowWrite>>,
 }
 
 #[pymethods]
@@ -256,8 +263,9 @@ impl Handle {
         self.runtime.get_open_runtime()?;
         let reads = reads.copy_transaction()?;
         let future = match lock_mutex(&self.attempt).as_mut() {
-            Some(attempt) => (attempt.buffer_writes(Ok(self.writes.get().take_transaction())))
-                .and_then(|()| attempt.start_read(reads)),
+            Some(attempt) => (attempt
+                .buffer_writes(Ok(self.record_writes(self.writes.get().take_transaction()))))
+            .and_then(|()| attempt.start_read(reads)),
             None => Err(create_ended_error().into()),
         };
         let future = future.map_err(create_exception)?;
@@ -275,11 +283,12 @@ impl Handle {
 
     /// The result is a `Commit`, or the `Handle` of the next attempt.
     fn commit(&self) -> PyResult<Request> {
-        self.end_attempt(|mut attempt, writes| {
+        let request = self.end_attempt(|mut attempt, writes| {
             // The commit reports an invalid write, once it has validated the reads.
-            drop(attempt.buffer_writes(Ok(writes)));
+            drop(attempt.buffer_writes(Ok(self.record_writes(writes))));
             attempt.commit()
-        })
+        })?;
+        Ok(request.with_row_writes(std::mem::take(&mut lock_mutex(&self.row_writes))))
     }
 
     /// The result is `None` if the caller is to raise the exception of its function, the `Commit` of a
@@ -306,7 +315,18 @@ impl Handle {
     fn new(py: Python, runtime: Arc<Runtime>, attempt: Box<Attempt>) -> PyResult<Self> {
         let (writes, attempt_count) =
             (Py::new(py, Operations::new())?, attempt.get_attempt_count());
-        Ok(Self { runtime, writes, attempt_count, attempt: Some(attempt).into() })
+        Ok(Self {
+            runtime,
+            writes,
+            attempt_count,
+            attempt: Some(attempt).into(),
+            row_writes: Mutex::default(),
+        })
+    }
+
+    fn record_writes(&self, writes: Transaction) -> Transaction {
+        lock_mutex(&self.row_writes).extend(iterate_row_writes(writes.as_bytes()));
+        writes
     }
 
     /// Passes the attempt and its last writes to `start_step`.

@@ -11,6 +11,7 @@ mod options;
 mod outcome;
 mod process;
 mod request;
+mod running_writes;
 mod table_scan;
 mod value;
 
@@ -26,6 +27,8 @@ mod _native {
     use crate::process::get_process_identity;
     #[pymodule_export]
     use crate::request::{CompletionQueue, Request};
+    #[pymodule_export]
+    use crate::running_writes::RunningWrites;
     #[pymodule_export]
     use crate::value::PlaceholderObject;
 

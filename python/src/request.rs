@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
+use stampede_client::machine::RowWrite;
 use stampede_client::{Cancellation, Error, ErrorCode, Failure};
 use tokio::runtime::Builder;
 use tokio::task::AbortHandle;
@@ -98,6 +99,7 @@ impl Runtime {
             task: OnceLock::new(),
             cancellation: None,
             closed_failure: None,
+            row_writes: Vec::new(),
         }
     }
 }
@@ -164,6 +166,7 @@ pub struct Request {
     cancellation: Option<Cancellation>,
     /// Replaces the error of a closed client, if an earlier request of the call may have committed.
     closed_failure: Option<Failure>,
+    row_writes: Vec<RowWrite>,
 }
 
 impl Request {
@@ -174,6 +177,14 @@ impl Request {
 
     pub fn with_closed_failure(self, closed_failure: Option<Failure>) -> Self {
         Self { closed_failure, ..self }
+    }
+
+    pub fn with_row_writes(self, row_writes: Vec<RowWrite>) -> Self {
+        Self { row_writes, ..self }
+    }
+
+    pub fn get_row_writes(&self) -> &[RowWrite] {
+        &self.row_writes
     }
 
     fn get_open_runtime(&self) -> PyResult<Arc<tokio::runtime::Runtime>> {
@@ -202,11 +213,12 @@ impl Request {
 
 #[pymethods]
 impl Request {
-    /// Drops the future of a request that an event loop has started.
+    /// Drops the future of a request of an event loop.
     fn abort_task(&self) {
         // Another thread drops the future, possibly after the caller's next write has started.
         self.cancellation.iter().for_each(Cancellation::cancel_call);
         self.task.get().into_iter().for_each(AbortHandle::abort);
+        drop(self.take_future());
     }
 
     /// Sends the request and blocks the calling thread until it ends.

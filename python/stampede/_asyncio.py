@@ -30,12 +30,17 @@ from stampede._results import (
 
 T = TypeVar("T")
 
+# A cancellation takes one iteration of the loop to pass a `TaskGroup`, or a `wait_for` of Python
+# 3.11. Concurrent writes of one row stay ordered through this many nested ones.
+_MAX_CANCELLATION_DEPTH = 8
+
 
 class _Dispatcher:
     """Resolves the futures of one event loop when their requests finish."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.queue = _native.CompletionQueue()
+        self.running_writes = _native.RunningWrites()
         self.futures: dict[int, asyncio.Future[Any]] = {}
         self.request_ids = itertools.count()
         loop.add_reader(self.queue.fileno(), self._resolve_futures)
@@ -67,18 +72,32 @@ class _RequestFuture(asyncio.Future[T]):
         return super().cancel(msg)
 
 
+async def _wait_for_cancellations(request: "_native.Request[T]") -> None:
+    """Let the cancellation of an outer task reach `request`, or the conflicting write."""
+    try:
+        for _ in range(_MAX_CANCELLATION_DEPTH):
+            await asyncio.sleep(0)
+    except asyncio.CancelledError:
+        request.abort_task()
+        raise
+
+
 async def _run_request(request: "_native.Request[T]") -> T:
     loop = asyncio.get_running_loop()
     dispatcher = _dispatchers.get(loop) or _dispatchers.setdefault(loop, _Dispatcher(loop))
     request_id = next(dispatcher.request_ids)
-    future: _RequestFuture[T] = _RequestFuture(loop=loop)
-    future.request = request
-    dispatcher.futures[request_id] = future
+    has_conflict = dispatcher.running_writes.add_request(request)
     try:
+        if has_conflict:
+            await _wait_for_cancellations(request)
+        future: _RequestFuture[T] = _RequestFuture(loop=loop)
+        future.request = request
+        dispatcher.futures[request_id] = future
         dispatcher.queue.start(request, request_id)
         return await future
     finally:
         dispatcher.futures.pop(request_id, None)
+        dispatcher.running_writes.remove_request(request)
 
 
 class AsyncPreparedTransaction:

@@ -1,6 +1,7 @@
 """The asyncio client against a real cluster."""
 
 import asyncio
+import time
 
 import pytest
 import stampede
@@ -60,6 +61,40 @@ def test_write_that_directly_follows_a_cancellation_is_not_overwritten(cluster, 
                 await asyncio.sleep(0)
                 task.cancel()
                 await client.execute(Transaction().put(table, str(index), row={"is_final": True}))
+            return [await client.get(table, str(index)) for index in range(300)]
+
+    assert asyncio.run(overwrite_drafts()) == 300 * [{"is_final": True}]
+
+
+async def await_in_task_group(call):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(call)
+
+
+@pytest.mark.parametrize("depth", [1, 8])
+@pytest.mark.parametrize("wrap", [lambda call: asyncio.wait_for(call, 30), await_in_task_group])
+def test_write_is_not_overwritten_by_a_cancelled_task_that_waits_for_other_tasks(
+    cluster, table, wrap, depth
+):
+    async def write_draft(client, key, level):
+        if level > 0:
+            return await wrap(write_draft(client, key, level - 1))
+        draft = Transaction().put(table, f"other-{key}", row={}).put(table, key, row={})
+        return await client.execute(draft)
+
+    async def overwrite_drafts():
+        async with stampede.AsyncClient(cluster, timeout=30) as client:
+            for index in range(300):
+                task = asyncio.create_task(write_draft(client, str(index), depth))
+                # The draft is sent before the cancellation, or just after it.
+                for _ in range(depth + index % 2):
+                    await asyncio.sleep(0)
+                task.cancel()
+                final = Transaction().put(table, str(index), row={"is_final": True})
+                # Blocks the loop, so that the writes run before the cancellation arrives.
+                asyncio.get_running_loop().call_soon(time.sleep, 0.002)
+                await client.execute(final)
+                await asyncio.wait([task])
             return [await client.get(table, str(index)) for index in range(300)]
 
     assert asyncio.run(overwrite_drafts()) == 300 * [{"is_final": True}]

@@ -56,6 +56,8 @@ use self::contended_rows::ContendedRows;
 use self::continuation::Continuation;
 pub(crate) use self::executor::create_cancellation_error;
 use self::executor::{Executor, Submission};
+#[doc(hidden)]
+pub use self::executor::{RowWrite, iterate_row_writes};
 use self::idempotency::KeyClaim;
 use self::interactive::InteractiveState;
 pub use self::interactive::{InteractiveEvent, InteractiveTransaction};

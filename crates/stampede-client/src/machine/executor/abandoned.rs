@@ -30,14 +30,23 @@ const CLEANUP_DELAY: Duration = Duration::from_secs(60);
 const CLEANUP_ROW_COUNT: usize = MAX_ROW_COUNT / 8;
 
 /// A write of a row. A collision of hashes only costs a status query.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct RowWrite {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RowWrite {
     row_hash: u64,
     /// Whether it only adds to fields, so that its order among other additions does not matter.
     is_addition: bool,
 }
 
-fn iterate_row_writes(operations: &[u8]) -> impl Iterator<Item = RowWrite> {
+impl RowWrite {
+    /// Iterates over the writes whose order relative to this one matters.
+    pub fn iterate_conflicts(self) -> impl Iterator<Item = Self> {
+        let addition = (!self.is_addition).then_some(Self { is_addition: true, ..self });
+        addition.into_iter().chain([Self { is_addition: false, ..self }])
+    }
+}
+
+/// Iterates over the rows that the encoded `operations` may write.
+pub fn iterate_row_writes(operations: &[u8]) -> impl Iterator<Item = RowWrite> {
     let is_user_write = |item: &Operation| item.kind.is_write() && !is_reserved_table(item.table);
     iterate_operations(operations).filter(is_user_write).flat_map(|write| {
         let is_addition = write.kind == OperationKind::Update
@@ -153,10 +162,7 @@ impl AbandonedWrites {
             let keys = iterate_operations(operations).map(|operation| operation.key);
             homes.extend(keys.map(|key| PartitionId::from_key(key, partition_count)));
         }
-        let conflicting_rows = iterate_row_writes(operations).flat_map(|row| {
-            let addition = (!row.is_addition).then_some(RowWrite { is_addition: true, ..row });
-            addition.into_iter().chain([RowWrite { is_addition: false, ..row }])
-        });
+        let conflicting_rows = iterate_row_writes(operations).flat_map(RowWrite::iterate_conflicts);
         (conflicting_rows.flat_map(|row| iterate_ids(&self.ids_by_row, row)))
             .chain(homes.into_iter().flat_map(|home| iterate_ids(&self.ids_by_home, home)))
             .take(MAX_QUERY_COUNT)

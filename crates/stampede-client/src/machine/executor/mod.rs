@@ -20,6 +20,7 @@ use stampede_protocol::id::{ClientId, PartitionId, TransactionId};
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
 use self::abandoned::AbandonedWrites;
+pub use self::abandoned::{RowWrite, iterate_row_writes};
 use self::backlog::Backlog;
 use self::cancellation::CancelledCalls;
 pub(crate) use self::cancellation::create_cancellation_error;
