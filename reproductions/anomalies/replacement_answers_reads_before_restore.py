@@ -14,7 +14,11 @@ def main():
     path = source.directory / "shop.backup"
     source.check_command("backup", "--output", path)
     source.destroy_servers()
-    replacement = Cluster(partition_count=2, name="5e1f09c3", addresses_of=source).create_cluster()
+    replacement = Cluster(partition_count=2, name="5e1f09c3", addresses_of=source)
+    # These are the steps of docs/backup.md. The servers are not ready until the restore.
+    replacement.start_servers()
+    replacement.wait_until_ready(path="/healthz")
+    replacement.check_command("init", "--partitions", 2, "--for-restore")
     if not IS_CONTROL:
         reply = replacement.settle_transaction(READ, timeout_s=10)
     replacement.check_command("restore", "--input", path)

@@ -96,7 +96,7 @@ pub enum BackupError {
     },
     /// A restore would undo writes that have left no rows, such as deletions.
     #[error(
-        "the cluster is not new: partition {0} has acknowledged writes or failures of keyed requests, which a restore would undo; pass \
+        "the cluster is not new: partition {0} has acknowledged writes, which a restore would undo; pass \
          --discard-commits to restore anyway"
     )]
     HasCommits(PartitionId),

@@ -28,7 +28,7 @@ pub use error::BackupError;
 pub use export::export_rows;
 pub use file::{BackupInfo, copy_backup};
 pub use restore::restore_backup;
-pub use restore_target::{close_restore_target, reopen_restore_target};
+pub use restore_target::RestoreTarget;
 pub use versions::choose_first_index;
 
 /// Receives the name of the current stage of an operation, its completed steps and its total steps.

@@ -185,8 +185,11 @@ async fn set_awaiting_restore(
 ) -> Result<(), BackupError> {
     let restore_id = restore_id.map(RestoreId::to_bits);
     let calls = Vec::from_iter(inspections.iter().map(|state| {
-        let request =
-            TransactionRequest::SetAwaitingRestore { restore_id, last_stream_id: state.stream_id };
+        let request = TransactionRequest::SetAwaitingRestore {
+            restore_id,
+            last_stream_id: state.stream_id,
+            expected_id: None,
+        };
         query_primary(client, state.partition, request)
     }));
     // Every call ends before the next inspection, also after an error.

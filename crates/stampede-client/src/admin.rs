@@ -11,6 +11,7 @@ use stampede_protocol::admin::{
     ClusterPlan, LoadProgress, PlannerRequest, PlannerResponse, ServerRequest, ServerResponse,
 };
 use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::control::ServerReport;
 use stampede_protocol::error::{Error, ErrorCode};
@@ -42,16 +43,22 @@ pub struct ClusterOptions {
     /// The number of servers that each server shares partitions with. By default it follows
     /// their worker count.
     pub scatter_width: u16,
+    /// Whether the cluster refuses all transactions until a backup is restored into it.
+    pub is_awaiting_restore: bool,
 }
 
 impl Default for ClusterOptions {
     fn default() -> Self {
-        Self { partition_count: DEFAULT_PARTITION_COUNT, scatter_width: AUTOMATIC_SCATTER_WIDTH }
+        Self {
+            partition_count: DEFAULT_PARTITION_COUNT,
+            scatter_width: AUTOMATIC_SCATTER_WIDTH,
+            is_awaiting_restore: false,
+        }
     }
 }
 
 /// Creates a cluster of the servers at `options.addresses`, none of which may belong to one yet, or
-/// completes an interrupted call with the same servers and partition count.
+/// completes an interrupted call with the same servers, partition count and `is_awaiting_restore`.
 ///
 /// The cluster gets the name in `options` or in the settings of the servers, or else a random one.
 ///
@@ -59,7 +66,7 @@ impl Default for ClusterOptions {
 /// of them answer. It returns before the first elections; [`ClusterStatus::is_healthy`] shows their end.
 pub async fn create_cluster(
     options: &ClientOptions,
-    ClusterOptions { partition_count, scatter_width }: &ClusterOptions,
+    ClusterOptions { partition_count, scatter_width, is_awaiting_restore }: &ClusterOptions,
 ) -> Result<ClusterInfo, Error> {
     options.validate_addresses()?;
     let identities = run_bounded(options.addresses.iter().cloned(), |address| {
@@ -72,7 +79,8 @@ pub async fn create_cluster(
     identities.sort_by_key(|(identity, _)| identity.info.id);
     let (identities, addresses): (Vec<_>, Vec<_>) = identities.into_iter().unzip();
     if identities.iter().any(|identity| identity.cluster.is_some())
-        && let Some(cluster) = complete_cluster(options, *partition_count).await?
+        && let Some(cluster) =
+            complete_cluster(options, *partition_count, *is_awaiting_restore).await?
     {
         return Ok(cluster);
     }
@@ -80,6 +88,11 @@ pub async fn create_cluster(
     let cluster = ClusterInfo { id, partition_count: *partition_count };
     let plan = plan_cluster(cluster, &identities, *scatter_width)
         .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
+    let plan = ClusterPlan { is_awaiting_restore: *is_awaiting_restore, ..plan };
+    if plan.is_awaiting_restore && plan.cluster_version < ClusterVersion::SECOND {
+        let message = "a cluster that awaits its restore needs servers of release 0.3.0 or later";
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
 
     // Of two concurrent calls, only the one that the first server accepts goes on.
     let send_plan = |address| send_plan(address, options.clone(), plan.clone());
@@ -128,6 +141,7 @@ async fn choose_cluster_name(options: &ClientOptions) -> Result<ClusterName, Err
 async fn complete_cluster(
     options: &ClientOptions,
     partition_count: u16,
+    is_awaiting_restore: bool,
 ) -> Result<Option<ClusterInfo>, Error> {
     let servers = run_bounded(options.addresses.iter().cloned(), |address| {
         let options = options.clone();
@@ -145,7 +159,10 @@ async fn complete_cluster(
     });
     let servers = servers.await?;
     let mut plans = servers.iter().filter_map(|(.., plan)| plan.as_ref());
-    let Some(plan) = plans.find(|plan| plan.cluster.partition_count == partition_count) else {
+    let Some(plan) = plans.find(|plan| {
+        plan.cluster.partition_count == partition_count
+            && plan.is_awaiting_restore == is_awaiting_restore
+    }) else {
         return Ok(None);
     };
     let remaining = servers.iter().filter(|(_, incarnation, own_plan)| {

@@ -71,6 +71,9 @@ pub struct ClusterPlan {
     /// The highest version that all servers support.
     #[serde(deserialize_with = "read_trailing_field")]
     pub cluster_version: ClusterVersion,
+    /// Whether the data partitions refuse work until they are restored. It needs [`ClusterVersion::SECOND`].
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub is_awaiting_restore: bool,
 }
 
 /// A request to the planner. Each may be repeated, for example after a failover of the planner.

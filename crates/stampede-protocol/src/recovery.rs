@@ -67,12 +67,16 @@ fn encode_record(group: &'static [u8], value: &impl Serialize) -> (&'static [u8]
     (group, bytes)
 }
 
+/// No restore has this bit in its id. Until its backup is known, a partition awaits the id of a command with this
+/// bit, or the bit alone after `init --for-restore`.
+pub const RESTORE_COMMAND_BIT: u64 = 1 << 63;
+
 /// What a restore would find in a partition.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RestoreReadiness {
     /// Whether the partition refuses requests until it is restored.
     pub is_awaiting_restore: bool,
-    /// Whether it retains the outcome of a write that has committed, or `None` in release 0.2.0.
+    /// Whether it retains the outcome of a committed write other than a key's failure, or `None` in release 0.2.0.
     #[serde(deserialize_with = "read_trailing_field")]
     pub has_commits: Option<bool>,
     /// The restore that it awaits.

@@ -60,6 +60,10 @@ pub enum TransactionRequest<'a> {
         restore_id: Option<u64>,
         /// The request is refused unless this stream was the last to restore the partition.
         last_stream_id: Option<u64>,
+        /// If present, the request changes nothing unless the partition awaits this restore, or none. The results
+        /// are an encoded `bool`: whether it awaits `restore_id` afterward. The message may end before this field.
+        #[serde(deserialize_with = "read_trailing_field")]
+        expected_id: Option<Option<u64>>,
     },
     /// Prepares the addressed partition's share of a direct attempt. Its vote goes to the home (R16).
     Prepare(#[serde(borrow)] DirectPrepare<'a>),

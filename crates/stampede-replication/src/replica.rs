@@ -425,9 +425,14 @@ impl Replica {
         }
     }
 
-    /// Creates the empty partition, for `init`. A server that `configuration` does not name records
-    /// a tombstone. A replica that has any history is left as it is (R7).
-    pub fn initialize(&mut self, configuration: Configuration, context: &mut Context<'_>) {
+    /// Creates the partition with the image `records`, for `init`. A server that `configuration` does not name
+    /// records a tombstone. A replica that has any history is left as it is (R7).
+    pub fn initialize(
+        &mut self,
+        configuration: Configuration,
+        records: &[u8],
+        context: &mut Context<'_>,
+    ) {
         if !self.copy.hard_state.is_no_state || self.has_copy() {
             return;
         }
@@ -438,10 +443,18 @@ impl Replica {
         let position = LogPosition { epoch: Epoch(1), index: 1 };
         let end = ImageEnd { position, configuration_index: position.index, configuration };
         copy.cancel_fetch(context);
-        for part in [ImagePart::Begin { estimated_bytes: 0 }, ImagePart::End(end)] {
+        let parts = [
+            Some(ImagePart::Begin { estimated_bytes: 0 }),
+            (!records.is_empty())
+                .then_some(ImagePart::Records { index: position.index, mutations: records }),
+            Some(ImagePart::End(end)),
+        ];
+        for part in parts.into_iter().flatten() {
             copy.records.write_record(&DiskRecord::Image(part), &mut context.shared.disk);
         }
-        copy.install_image(context.create_state(), &end, context);
+        let mut state = context.create_state();
+        state.apply_image_records(records).expect("this server has encoded the records");
+        copy.install_image(state, &end, context);
         consensus.observe_epoch(position.epoch, copy, context);
         consensus.await_first_primary(configuration.voters[0], context);
     }

@@ -54,8 +54,8 @@ pub use self::intent::{
 pub use self::key_table::{Fingerprint, KeyTable, PackedKey};
 pub use self::log_record::LogRecord;
 pub use self::outcome::{
-    Outcome, OutcomeRecord, OwnerMark, encode_block_group, encode_client_group, has_committed_id,
-    is_valid_block,
+    Outcome, OutcomeRecord, OwnerMark, count_committed_ids, encode_block_group,
+    encode_client_group, is_valid_block,
 };
 pub use self::overdue_ranges::OverdueRanges;
 pub use self::pending::PendingTable;

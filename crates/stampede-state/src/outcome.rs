@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use siphasher::sip::SipHasher24;
 use stampede_protocol::encoding::{ShortBuffer, read_slice, read_varint, write_slice};
+use stampede_protocol::frame::decode_next;
 use stampede_protocol::id::{ClientId, TransactionId};
 
 const BLOCK_LENGTH: u64 = TransactionId::BLOCK_LENGTH;
@@ -195,9 +196,14 @@ pub(crate) fn find_outcome(mut runs: &[u8], id: TransactionId) -> Outcome {
     run.unwrap_or(Run::EMPTY).outcome
 }
 
-/// Returns whether an id in the `runs` of a block has committed.
-pub fn has_committed_id(mut runs: &[u8]) -> bool {
-    std::iter::from_fn(|| Run::read(&mut runs)).any(|run| run.outcome == Outcome::Committed)
+/// Returns the number of committed ids in the `runs` of the record of `group`, or 0 if that holds [`OwnerMark`]s.
+pub fn count_committed_ids(mut group: &[u8], mut runs: &[u8]) -> u64 {
+    // The generation, the client and the block precede the last byte of a mark's group.
+    if decode_next::<(u32, [u8; 8], u64)>(&mut group).is_ok() && !group.is_empty() {
+        return 0;
+    }
+    let runs = std::iter::from_fn(|| Run::read(&mut runs));
+    runs.filter(|run| run.outcome == Outcome::Committed).map(|run| run.length).sum()
 }
 
 /// Returns whether the `runs` of the block of `id` hold an outcome before it.

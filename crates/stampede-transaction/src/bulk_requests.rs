@@ -1,20 +1,22 @@
 //! One partition's share of an operation on a whole table or cluster: scans, feeds and restores.
 
 use serde::de::DeserializeOwned;
-use stampede_execution::{Access, Mode};
+use stampede_execution::{Access, Mode, decode_row};
 use stampede_metadata::{
     AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, read_metadata, write_metadata,
 };
+use stampede_protocol::RowRef;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode};
-use stampede_protocol::mutation::Space;
-use stampede_protocol::recovery::RestoreReadiness;
+use stampede_protocol::idempotency::{is_failure, read_digest};
+use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
+use stampede_protocol::recovery::{RESTORE_COMMAND_BIT, RestoreReadiness};
 use stampede_protocol::table_scan::TableScanRequest;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_replication::get_restore_stream_id;
 use stampede_scan::{PageReader, ScanContext};
-use stampede_state::{PartitionState, has_committed_id};
+use stampede_state::{PartitionState, count_committed_ids};
 use stampede_store::Key;
 
 use crate::admission::{check_congestion, create_overload_error};
@@ -81,8 +83,14 @@ pub(crate) fn set_awaiting_restore(
     caller: Caller,
     restore_id: Option<u64>,
     last_stream_id: Option<u64>,
+    expected_id: Option<Option<u64>>,
 ) -> Result<(), Error> {
     let (state, is_awaiting) = (context.primary.get_state(), restore_id.is_some());
+    let awaited_id = read_metadata::<Option<u64>>(state, AWAITED_RESTORE_GROUP).flatten();
+    if expected_id.is_some_and(|expected_id| expected_id != awaited_id) {
+        hold_value(context, caller, awaited_id == restore_id);
+        return Ok(());
+    }
     if get_restore_stream_id(state) != last_stream_id {
         return Err(Error::new(
             ErrorCode::InvalidRequest,
@@ -97,16 +105,48 @@ pub(crate) fn set_awaiting_restore(
         write_metadata(&mut context.primary, AWAITED_RESTORE_GROUP, &restore_id);
         context.primary.finish_entry();
     }
-    hold_result(context, caller, Ok(Vec::new()));
+    hold_value(context, caller, true);
     Ok(())
+}
+
+/// Returns the records of the first image of a partition that awaits any restore.
+pub fn encode_closed_image() -> Vec<u8> {
+    let (mut records, mut is_awaiting, mut awaited_id) = (Vec::new(), Vec::new(), Vec::new());
+    encode(&mut is_awaiting, &true);
+    encode(&mut awaited_id, &Some(RESTORE_COMMAND_BIT));
+    for (group, value) in
+        [(AWAITING_RESTORE_GROUP, &is_awaiting), (AWAITED_RESTORE_GROUP, &awaited_id)]
+    {
+        let mutation =
+            Mutation { space: Space::Metadata, group, sort_key: &[], value: Some(value) };
+        VersionedMutation { version: 1, mutation }.write(&mut records);
+    }
+    records
+}
+
+/// Returns whether the partition retains the outcome of a commit that did more than record a key's failure. A
+/// client records each failure with a transaction of its own, whose outcome joins the entry of the key's row.
+fn has_user_commits(context: &Context) -> bool {
+    let (state, min_version) =
+        (context.primary.get_state(), context.service.outcomes.ages.expired_index);
+    if state.has_user_rows() {
+        return true;
+    }
+    let blocks = state.get_store(Space::Outcomes).iterate();
+    let commit_count: u64 =
+        blocks.map(|block| count_committed_ids(block.key.group, block.value)).sum();
+    let failures = state.get_store(Space::Rows).iterate().filter(|record| {
+        let row = RowRef::from_trusted_bytes(decode_row(record.value).row);
+        record.version >= min_version && is_failure(row) && read_digest(row).is_some()
+    });
+    commit_count > failures.count() as u64
 }
 
 pub(crate) fn inspect_readiness(context: &Context) -> RestoreReadiness {
     let state = context.primary.get_state();
-    let mut blocks = state.get_store(Space::Outcomes).iterate();
     RestoreReadiness {
         is_awaiting_restore: context.service.is_awaiting_restore,
-        has_commits: Some(blocks.any(|block| has_committed_id(block.value))),
+        has_commits: Some(has_user_commits(context)),
         awaited_id: read_metadata(state, AWAITED_RESTORE_GROUP).flatten(),
     }
 }

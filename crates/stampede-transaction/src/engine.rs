@@ -231,8 +231,14 @@ impl Engine {
             TransactionRequest::Feed(bytes) => {
                 bulk_requests::handle_feed_request(context, caller, bytes)
             }
-            TransactionRequest::SetAwaitingRestore { restore_id, last_stream_id } => {
-                bulk_requests::set_awaiting_restore(context, caller, restore_id, last_stream_id)
+            TransactionRequest::SetAwaitingRestore { restore_id, last_stream_id, expected_id } => {
+                bulk_requests::set_awaiting_restore(
+                    context,
+                    caller,
+                    restore_id,
+                    last_stream_id,
+                    expected_id,
+                )
             }
             TransactionRequest::RecordKeyLoss => {
                 keys::record_loss(context);
@@ -284,11 +290,8 @@ impl Engine {
             TransactionRequest::ReleaseLog(id) => log_readers::release_lease(context, caller, id),
             TransactionRequest::Standby(bytes) => standby::handle_request(context, caller, bytes),
             TransactionRequest::IsAwaitingRestore => {
-                bulk_requests::hold_value(
-                    context,
-                    caller,
-                    bulk_requests::inspect_readiness(context),
-                );
+                let readiness = bulk_requests::inspect_readiness(context);
+                bulk_requests::hold_value(context, caller, readiness);
                 Ok(())
             }
         });

@@ -39,7 +39,7 @@ mod work_budget;
 
 use std::time::Duration;
 
-pub use bulk_requests::{is_awaiting_restore, is_open_to_restore};
+pub use bulk_requests::{encode_closed_image, is_awaiting_restore, is_open_to_restore};
 pub use caller::Caller;
 pub use coordinator::must_await_timestamp;
 pub use engine::{Engine, ServingPartition};

@@ -89,6 +89,7 @@ pub fn plan_cluster(
         replicas: replicas.iter().map(|set| set.map(|index| servers[index].info.id)).collect(),
         servers: servers.iter().map(|server| (server.info.clone(), server.incarnation)).collect(),
         cluster_version: find_common_version(&servers)?,
+        is_awaiting_restore: false,
     })
 }
 

@@ -66,8 +66,8 @@ fn check_availability(status: &ClusterStatus) -> Option<Problem> {
         .all(|reason| reason.starts_with(AWAITED_RESTORE_REASON));
     let advice = match list_missing_servers(status) {
         _ if is_awaiting_restore => {
-            "They refuse requests until their restore ends. If `stampede restore` was interrupted, \
-             repeat it."
+            "They refuse requests until their restore ends. Run `stampede restore`, or repeat it if it \
+             was interrupted."
                 .to_owned()
         }
         Some(servers) => format!(

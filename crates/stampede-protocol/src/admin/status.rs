@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::latency::{Stage, TransactionKind};
+use super::snapshot::AWAITED_RESTORE_REASON;
 use crate::connection_string::ClusterName;
 use crate::error::ErrorCode;
 use crate::id::{PartitionId, ServerId};
@@ -382,5 +383,13 @@ impl ClusterStatus {
     /// Returns whether every partition, the system partition included, is healthy.
     pub fn is_healthy(&self) -> bool {
         self.iterate_partitions().all(|partition| partition.state == PartitionState::Healthy)
+    }
+
+    /// Returns whether every partition is healthy, or would be if it did not await its restore.
+    pub fn is_ready_for_restore(&self) -> bool {
+        self.iterate_partitions().all(|partition| {
+            partition.state == PartitionState::Healthy
+                || partition.reason.as_deref() == Some(AWAITED_RESTORE_REASON)
+        })
     }
 }

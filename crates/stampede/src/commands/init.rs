@@ -8,6 +8,7 @@ use serde_json::json;
 use stampede_client::admin::{ClusterOptions, create_cluster};
 use stampede_client::{Client, ConnectionString};
 use stampede_protocol::admin::layout::AUTOMATIC_SCATTER_WIDTH;
+use stampede_protocol::admin::status::ClusterStatus;
 use stampede_protocol::limits::DEFAULT_PARTITION_COUNT;
 
 use crate::cluster_arguments::ClusterArguments;
@@ -26,6 +27,9 @@ pub struct Arguments {
     /// worker, from 4 to 12]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     scatter_width: Option<u16>,
+    /// Refuse all reads and writes until `stampede restore` has loaded a backup
+    #[arg(long)]
+    for_restore: bool,
     /// How long to wait for the servers to start, and then for the cluster to serve
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout: u32,
@@ -43,9 +47,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     options.settings.timeout = timeout;
     let Arguments { partitions: partition_count, scatter_width, .. } = arguments;
     let scatter_width = scatter_width.unwrap_or(AUTOMATIC_SCATTER_WIDTH);
-    let cluster = create_cluster(&options, &ClusterOptions { partition_count, scatter_width })
-        .await
-        .context("cannot create the cluster")?;
+    let is_awaiting_restore = arguments.for_restore;
+    let cluster_options = ClusterOptions { partition_count, scatter_width, is_awaiting_restore };
+    let cluster =
+        create_cluster(&options, &cluster_options).await.context("cannot create the cluster")?;
 
     let server_count = options.addresses.len();
     let name = cluster.id.get_name();
@@ -57,7 +62,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let client = Client::connect(options).await?;
     let deadline = Instant::now() + timeout;
-    while !client.get_cluster_status().await.is_ok_and(|status| status.is_healthy()) {
+    let is_ready = if is_awaiting_restore {
+        ClusterStatus::is_ready_for_restore
+    } else {
+        ClusterStatus::is_healthy
+    };
+    while !client.get_cluster_status().await.is_ok_and(|status| is_ready(&status)) {
         if Instant::now() >= deadline {
             bail!(
                 "cluster {name} was created, but is not healthy after {timeout:?}; check that the servers \

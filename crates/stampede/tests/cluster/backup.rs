@@ -437,6 +437,7 @@ async fn restore_keeps_or_refuses_a_feed_after_an_interrupted_restore_of_another
     let request = RequestBody::Transaction(TransactionRequest::SetAwaitingRestore {
         restore_id: Some(1),
         last_stream_id: None,
+        expected_id: None,
     });
     let is_closed = async || client.call(Target::Primary(PartitionId(0)), &request).await.is_ok();
     wait_until("the partition awaits its restore", is_closed).await;

@@ -45,7 +45,7 @@ async fn migrate_partition(cluster: &TestCluster, target: ServerId) {
     .await;
 }
 
-async fn start_empty_servers() -> TestCluster {
+pub async fn start_empty_servers() -> TestCluster {
     let mut cluster = TestCluster::start().await;
     cluster.kill_all();
     for index in 0..3 {

@@ -203,6 +203,7 @@ async fn data_loss_can_be_accepted_while_partitions_await_their_restore() {
     let request = RequestBody::Transaction(TransactionRequest::SetAwaitingRestore {
         restore_id: Some(1),
         last_stream_id: None,
+        expected_id: None,
     });
     for partition in (0..PARTITION_COUNT).map(PartitionId) {
         let is_closed = async || client.call(Target::Primary(partition), &request).await.is_ok();

@@ -14,6 +14,7 @@ use stampede_protocol::id::{
 use stampede_protocol::limits::MAX_PARTITION_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::routing::Route;
+use stampede_transaction::encode_closed_image;
 
 use super::{AgentContext, AgentEvent, broadcast_event};
 use crate::{Environment, Worker};
@@ -63,6 +64,7 @@ pub(super) fn apply_plan(
         environment.view.routing.servers.entry(info.id).or_insert_with(|| info.clone());
     }
     let incarnations = collect_incarnations(plan);
+    let data_records = if plan.is_awaiting_restore { encode_closed_image() } else { Vec::new() };
     for (index, servers) in plan.replicas.iter().enumerate() {
         let id = PartitionId::from_index(index);
         let version = LogPosition { epoch: Epoch(1), index: 1 };
@@ -71,9 +73,12 @@ pub(super) fn apply_plan(
         if let Some(partition) = partitions.get_and_mark_dirty(id) {
             let voters =
                 servers.map(|server| Member { server, incarnation: incarnations[&server] });
-            partition
-                .replica
-                .initialize(Configuration::new(voters), &mut environment.borrow_context());
+            let records = if id == PartitionId::SYSTEM { &[][..] } else { &data_records };
+            partition.replica.initialize(
+                Configuration::new(voters),
+                records,
+                &mut environment.borrow_context(),
+            );
         }
     }
 }

@@ -96,7 +96,11 @@ fn partition_that_awaits_a_restore_is_unavailable() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.run_for(Duration::from_secs(3));
     for restore_id in [Some(7), None] {
-        let request = TransactionRequest::SetAwaitingRestore { restore_id, last_stream_id: None };
+        let request = TransactionRequest::SetAwaitingRestore {
+            restore_id,
+            last_stream_id: None,
+            expected_id: None,
+        };
         simulation.call(Target::Primary(HOME), &RequestBody::Transaction(request)).unwrap();
         simulation.run_for(Duration::from_millis(20));
         let status = simulation.fetch_cluster_status();

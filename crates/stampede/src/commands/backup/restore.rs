@@ -7,7 +7,7 @@ use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 use stampede_backup::continuous::{ExtractOptions, Location, format_time, parse_time};
-use stampede_backup::{close_restore_target, reopen_restore_target, restore_backup};
+use stampede_backup::{RestoreTarget, restore_backup};
 use stampede_client::Client;
 use stampede_protocol::time::CommitTimestamp;
 
@@ -47,25 +47,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return process_backup(&arguments, None).await;
     }
     let client = arguments.cluster.connect().await?;
-    let command_id = client.get_runtime().draw_random();
-    let result =
-        match close_restore_target(&client, command_id, false, arguments.discard_commits).await {
-            Ok(()) => process_backup(&arguments, Some((&client, command_id))).await,
-            Err(error) => {
-                Err(error).with_context(|| format!("cannot restore {}", arguments.input.display()))
-            }
-        };
-    if result.is_err() && reopen_restore_target(&client, command_id).await.is_err() {
+    let mut target = RestoreTarget::new(&client);
+    let result = match target.close_partitions(arguments.discard_commits).await {
+        Ok(()) => process_backup(&arguments, Some(&client)).await,
+        Err(error) => {
+            Err(error).with_context(|| format!("cannot restore {}", arguments.input.display()))
+        }
+    };
+    if result.is_err() && !target.undo_closing().await {
         _ = writeln!(io::stderr(), "note: the cluster may refuse work until a restore completes");
     }
     result
 }
 
-/// Verifies the backup, and loads it into the cluster that the command with this id has closed, if any.
-async fn process_backup(
-    arguments: &Arguments,
-    target: Option<(&Client, u64)>,
-) -> anyhow::Result<()> {
+/// Verifies the backup, and loads it into the closed cluster of `client`, if any.
+async fn process_backup(arguments: &Arguments, client: Option<&Client>) -> anyhow::Result<()> {
     let (report, path) = (create_progress_reporter(), arguments.input.display());
     let options = ExtractOptions {
         timestamp: arguments.until,
@@ -74,16 +70,14 @@ async fn process_backup(
     };
     let backup = open_backup(&arguments.input, options, &report).await?;
     let time = backup.get_timestamp().map(format_time);
-    let (action, row_count) = if let Some((client, command_id)) = target {
-        (close_restore_target(client, command_id, true, arguments.discard_commits).await)
-            .with_context(|| format!("cannot restore {path}"))?;
+    let (action, row_count) = if let Some(client) = client {
         let source_name = backup.get_info().cluster.id.get_name();
         let name = client.get_cluster_id().await?.get_name();
         if name != source_name {
             _ = writeln!(
                 io::stderr(),
                 "note: the backup is of cluster {source_name}, whose clients refuse cluster {name}; to \
-                 replace that cluster, create the new one with --cluster {source_name}@HOST:PORT,..."
+                 replace that cluster, create the new one with --for-restore --cluster {source_name}@HOST:PORT,..."
             );
         }
         // The end of a running backup moves, and an interrupted restore must be repeated with the same cut.
