@@ -1,8 +1,7 @@
 //! The groups of the metadata records that need no module of their own.
 
-use stampede_protocol::handshake::AccessLevel;
 pub use stampede_protocol::image::CLOCK_GROUP;
-pub use stampede_protocol::log_read::LOG_READERS_GROUP;
+pub use stampede_protocol::log_read::{LOG_READERS_GROUP, ReaderName};
 
 /// The metadata record of the restore that the partition awaits, an `Option<u64>`.
 pub const AWAITED_RESTORE_GROUP: &[u8] = b"awaited_restore";
@@ -18,6 +17,3 @@ pub const SEEN_GENERATION_GROUP: &[u8] = b"seen_generation";
 pub const OLD_CREATION_GROUP: &[u8] = b"created";
 /// The record of release 0.1 with the [`ClockPair`](crate::ClockPair) of the last import.
 pub const OLD_IMPORT_GROUP: &[u8] = b"last_import";
-
-/// The precedence of a reader's principal, and its id. So no token affects the lease of a higher one.
-pub type ReaderName = (AccessLevel, u64);

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::frame::read_trailing_field;
+use crate::frame::{decode, read_trailing_field};
+use crate::handshake::AccessLevel;
 use crate::id::{ClientGeneration, ClusterId, LogIndex, LogPosition};
+use crate::mutation::{Mutation, Space};
 use crate::time::CommitTimestamp;
 
 /// The group of the metadata record that a partition has while any reader has a lease.
@@ -14,6 +16,36 @@ pub const LOG_READERS_GROUP: &[u8] = b"log_readers";
 pub const LOG_LEASE_DURATION: Duration = Duration::from_secs(60);
 /// The highest [`LogRead::max_bytes`] that has an effect.
 pub const MAX_LOG_PAGE_BYTES: u32 = 4 << 20;
+
+/// The precedence of a reader's principal, and its id. So no token affects the lease of a higher one.
+pub type ReaderName = (AccessLevel, u64);
+
+/// The value of [`LOG_READERS_GROUP`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct ReaderRecord {
+    /// The readers that have a lease.
+    pub readers: Vec<ReaderName>,
+    /// The first index and the id of each of the latest primaries, in ascending order. It is empty below
+    /// cluster version 2.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub history: Vec<(LogIndex, u64)>,
+}
+
+impl ReaderRecord {
+    /// Returns the record after `mutation`, if that writes or deletes it.
+    pub fn from_mutation(mutation: Mutation) -> Option<Self> {
+        (mutation.space == Space::Metadata && mutation.group == LOG_READERS_GROUP)
+            .then(|| mutation.value.and_then(|value| decode(value).ok()).unwrap_or_default())
+    }
+
+    /// Returns the id of the primary that has logged the entry `index`, or 0.
+    pub fn find_history_id(&self, index: LogIndex) -> u64 {
+        self.history
+            .iter()
+            .rfind(|&&(first_index, _)| first_index <= index)
+            .map_or(0, |&(_, id)| id)
+    }
+}
 
 /// Asks a primary for its next entries, and renews the reader's lease.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,9 +86,9 @@ pub struct LogPage<'a> {
     #[serde(with = "serde_bytes")]
     pub records: &'a [u8],
     /// Name the primaries that have logged [`LogRead::after_index`] and `position`, or are 0 if that is unknown.
-    /// Servers that return to old disks repeat indexes and epochs, but not these.
+    /// Servers that return to old disks repeat indexes and epochs, but not these. It is `None` below cluster version 2.
     #[serde(deserialize_with = "read_trailing_field")]
-    pub history_ids: [u64; 2],
+    pub history_ids: Option<[u64; 2]>,
 }
 
 /// A range of timestamps, at each of which the captured records yield the state of the whole cluster.

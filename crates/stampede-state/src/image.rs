@@ -10,8 +10,10 @@
 
 use std::collections::VecDeque;
 
+use stampede_protocol::frame::encode;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::image::CLOCK_GROUP;
+use stampede_protocol::log_read::ReaderRecord;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{iterate_operations, split_group};
 use stampede_protocol::time::CommitTimestamp;
@@ -157,7 +159,8 @@ pub fn write_image_changes(index: LogIndex, mut payload: &[u8], output: &mut Vec
 }
 
 /// Returns what a snapshot of `tables` needs of the image `records`: their rows, the parts of intents that
-/// concern them, the bare decisions, the timestamps and the clock. A reader of only those tables may receive the result.
+/// concern them, the bare decisions, the timestamps, the clock and the ids of the primaries. A reader of only
+/// those tables may receive the result.
 pub fn select_table_records(records: &[u8], tables: &[String]) -> Vec<u8> {
     let is_selected = |group: &[u8]| {
         split_group(group)
@@ -169,8 +172,15 @@ pub fn select_table_records(records: &[u8], tables: &[String]) -> Vec<u8> {
             Some(LogRecord::Mutation(Mutation { space: Space::Rows, group, .. })) => {
                 is_selected(group)
             }
-            Some(LogRecord::Mutation(Mutation { space: Space::Metadata, group, .. })) => {
-                group == CLOCK_GROUP
+            Some(LogRecord::Mutation(mutation @ Mutation { space: Space::Metadata, .. })) => {
+                if let Some(ReaderRecord { history, .. }) = ReaderRecord::from_mutation(mutation) {
+                    // The id of another reader would allow the release of its lease.
+                    let mut value = Vec::new();
+                    encode(&mut value, &ReaderRecord { readers: Vec::new(), history });
+                    let mutation = Mutation { value: Some(&value), ..mutation };
+                    VersionedMutation { mutation, ..record }.write(&mut selected);
+                }
+                mutation.group == CLOCK_GROUP
             }
             Some(LogRecord::Access(access)) => is_selected(access.key.group),
             Some(LogRecord::Intent(payload)) => {

@@ -8,16 +8,17 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use stampede_metadata::{
     LOG_READERS_GROUP, ReaderName, delete_record, read_metadata, to_key, write_metadata,
 };
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, read_trailing_field};
+use stampede_protocol::frame::RELEASE_MISMATCH_HINT;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::image::check_table_selection;
-use stampede_protocol::log_read::{LOG_LEASE_DURATION, LogPage, LogRead, MAX_LOG_PAGE_BYTES};
+use stampede_protocol::log_read::{
+    LOG_LEASE_DURATION, LogPage, LogRead, MAX_LOG_PAGE_BYTES, ReaderRecord,
+};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::time::Timestamp;
 use stampede_state::select_table_records;
@@ -38,36 +39,16 @@ const MIN_LEASE_DURATION: Duration = Duration::from_secs(2);
 /// A reader that has missed this many primaries copies the partition again.
 const MAX_HISTORY_LENGTH: usize = 16;
 
-/// The value of [`LOG_READERS_GROUP`].
-#[derive(Default, Serialize, Deserialize)]
-struct ReaderRecord {
-    readers: Vec<ReaderName>,
-    /// The first index and the id of each of the latest primaries, in ascending order. It is empty below
-    /// [`ClusterVersion::SECOND`].
-    #[serde(deserialize_with = "read_trailing_field")]
-    history: Vec<(LogIndex, u64)>,
+fn load_record(context: &Context) -> ReaderRecord {
+    read_metadata(context.primary.get_state(), LOG_READERS_GROUP).unwrap_or_default()
 }
 
-impl ReaderRecord {
-    fn load(context: &Context) -> Self {
-        read_metadata(context.primary.get_state(), LOG_READERS_GROUP).unwrap_or_default()
-    }
-
-    /// Returns the id of the primary that has logged the entry `index`, or 0.
-    fn find_history_id(&self, index: LogIndex) -> u64 {
-        self.history
-            .iter()
-            .rfind(|&&(first_index, _)| first_index <= index)
-            .map_or(0, |&(_, id)| id)
-    }
-
-    fn lacks_primary(&self, context: &Context) -> bool {
-        context.messenger.view.cluster_version >= ClusterVersion::SECOND
-            && self
-                .history
-                .last()
-                .is_none_or(|&(index, _)| index < context.primary.get_barrier_index())
-    }
+fn lacks_primary(record: &ReaderRecord, context: &Context) -> bool {
+    context.messenger.view.cluster_version >= ClusterVersion::SECOND
+        && record
+            .history
+            .last()
+            .is_none_or(|&(index, _)| index < context.primary.get_barrier_index())
 }
 
 /// Keeps the entries after `retained_index` for one reader.
@@ -88,11 +69,11 @@ pub(crate) fn handle_log_read(
     check_table_selection(&request.tables, caller.client.principal)?;
     check_capacity(context)?;
     renew_lease(context, (caller.client.principal.get_precedence(), request.reader_id), &request)?;
-    let mut record = ReaderRecord::load(context);
+    let mut record = load_record(context);
     // The cluster version may have risen since the lease began.
-    if record.lacks_primary(context) {
+    if lacks_primary(&record, context) {
         log_readers(context);
-        record = ReaderRecord::load(context);
+        record = load_record(context);
     }
     context.finish_dated_entry();
     context.finish_entry();
@@ -120,8 +101,10 @@ pub(crate) fn handle_log_read(
         resolved_timestamp: is_complete.then_some(resolved_timestamp),
         position,
         records: &records,
-        history_ids: [request.after_index, position.map_or(0, |position| position.index)]
-            .map(|index| record.find_history_id(index)),
+        history_ids: (!record.history.is_empty()).then(|| {
+            [request.after_index, position.map_or(0, |position| position.index)]
+                .map(|index| record.find_history_id(index))
+        }),
     };
     hold_value(context, caller, page);
     Ok(())
@@ -143,7 +126,7 @@ pub(crate) fn release_lease(
 
 /// Takes over the leases of the partition's earlier primaries, whose indexes are unknown.
 pub(crate) fn inherit_leases(context: &mut Context) {
-    let record = ReaderRecord::load(context);
+    let record = load_record(context);
     let create_lease = |reader| LogLease {
         reader,
         is_resumable: true,
@@ -151,7 +134,7 @@ pub(crate) fn inherit_leases(context: &mut Context) {
         renewed_at: context.now,
     };
     context.service.log_leases = record.readers.iter().copied().map(create_lease).collect();
-    if !record.readers.is_empty() && record.lacks_primary(context) {
+    if !record.readers.is_empty() && lacks_primary(&record, context) {
         log_readers(context);
     }
     apply_leases(context);
@@ -221,8 +204,8 @@ fn log_readers(context: &mut Context) {
     } else if context.messenger.view.cluster_version < ClusterVersion::SECOND {
         write_metadata(&mut context.primary, LOG_READERS_GROUP, &readers);
     } else {
-        let mut record = ReaderRecord { readers, ..ReaderRecord::load(context) };
-        if record.lacks_primary(context) {
+        let mut record = ReaderRecord { readers, ..load_record(context) };
+        if lacks_primary(&record, context) {
             record.history.drain(..record.history.len().saturating_sub(MAX_HISTORY_LENGTH - 1));
             record.history.push((context.primary.get_barrier_index(), context.issue_timestamp().0));
         }

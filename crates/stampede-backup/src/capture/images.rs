@@ -51,6 +51,8 @@ struct Stream {
     server: ServerId,
     id: u64,
     is_in_pass: bool,
+    /// Whether [`ImageStreams::await_entries`] has been called for it.
+    is_awaited: bool,
     received_offset: u64,
     acknowledged_offset: u64,
     last_activity: Timestamp,
@@ -100,6 +102,15 @@ impl ImageStreams {
                 create_unavailable_error("a copy does not follow its primary"),
             );
         }
+    }
+
+    /// Keeps the stream of the image of `partition` while it delivers further entries, and otherwise requests
+    /// another image.
+    pub fn await_entries(&mut self, partition: PartitionId) {
+        if let Some(stream) = self.streams.get_mut(&partition).filter(|stream| !stream.is_awaited) {
+            (stream.is_awaited, stream.last_activity) = (true, self.now);
+        }
+        self.request_stream(partition, None);
     }
 
     /// Requests an image of `partition`, from another source if it has a stream.
@@ -239,6 +250,7 @@ impl ImageStreams {
                 server,
                 id: self.last_stream_id,
                 is_in_pass: resume_index.is_none(),
+                is_awaited: false,
                 received_offset: 0,
                 acknowledged_offset: 0,
                 last_activity: self.now,

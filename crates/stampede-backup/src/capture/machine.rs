@@ -15,6 +15,7 @@ use stampede_protocol::routing::RoutingTable;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::TransactionResponse;
 
+use super::history::HistoryTracker;
 use super::images::ImageStreams;
 use super::{
     CaptureAction, CaptureEvent, CaptureFailure, CaptureOptions, Cut, PartitionPosition,
@@ -42,11 +43,13 @@ enum Progress {
     Copying,
     /// Its image is complete, and no primary has confirmed that the log continues it.
     Copied(Lineage),
-    /// A primary has continued it. See [`PartitionPosition::recovery_index`].
+    /// A primary has continued it. XORed with [`HistoryTracker::history_id`], the value is
+    /// [`PartitionPosition::recovery_index`].
     Following(LogIndex),
 }
 
 struct PendingRead {
+    after_index: LogIndex,
     max_bytes: u32,
     sent_at: Timestamp,
     /// Whether another image has begun since, or the read only renews the lease.
@@ -55,6 +58,9 @@ struct PendingRead {
 
 struct Partition {
     progress: Progress,
+    history: HistoryTracker,
+    /// The history id of the end of the last page.
+    page_history_id: Option<u64>,
     /// The log index of the first records of the image.
     image_start_index: Option<LogIndex>,
     /// The last entry that has been emitted.
@@ -77,6 +83,9 @@ pub struct Capture {
     images: ImageStreams,
     /// The timestamp of the last cut, and the other fields of the next one.
     cut: Cut,
+    /// The timestamps between the last page of a primary and the first one of its successor. If all disks were
+    /// rolled back in between, other partitions still hold undone commits, until their own next page.
+    unconfirmed_ranges: Vec<Range<CommitTimestamp>>,
     max_clock: CommitTimestamp,
     now: Timestamp,
     next_poll_at: Timestamp,
@@ -110,6 +119,8 @@ impl Capture {
                 progress: position.map_or(Progress::Copying, |position| {
                     Progress::Following(position.recovery_index)
                 }),
+                history: HistoryTracker::default(),
+                page_history_id: None,
                 image_start_index: None,
                 index,
                 confirmed_index: index,
@@ -126,6 +137,7 @@ impl Capture {
             partitions: position.partitions.iter().zip(0..).map(create_partition).collect(),
             images,
             cut: Cut { min_timestamp: position.min_timestamp, ..Cut::default() },
+            unconfirmed_ranges: Vec::new(),
             max_clock: position.min_timestamp,
             now: Timestamp::default(),
             next_poll_at: Timestamp::default(),
@@ -189,7 +201,7 @@ impl Capture {
                 self.min_round_trip = self.min_round_trip.min(self.now - read.sent_at);
                 self.partitions[usize::from(id.0)].max_page_bytes =
                     self.choose_page_bytes(&read, &page);
-                self.handle_page(id, page);
+                self.handle_page(id, read.after_index, page);
             }
             Err(error) => {
                 self.partitions[usize::from(id.0)].max_page_bytes = MIN_PAGE_BYTES;
@@ -211,6 +223,7 @@ impl Capture {
             }
             (ImagePart::Records { index, mutations }, Progress::Copying) => {
                 partition.image_start_index.get_or_insert(index);
+                partition.history.add_stream_records(mutations);
                 if !mutations.is_empty() {
                     self.events.push_back(CaptureEvent::Image(id, mutations.to_vec()));
                 }
@@ -222,7 +235,21 @@ impl Capture {
                 self.events.push_back(CaptureEvent::Entries(id, 0..=end.position.index));
                 self.schedule_read(id);
             }
-            (ImagePart::Records { index, mutations }, _) => self.emit_log(id, index, mutations),
+            (ImagePart::Records { index, mutations }, _) => {
+                // A stream that replaces a failed one repeats its entries.
+                let mutations = skip_entries(mutations, partition.index);
+                let old_history_id = partition.history.history_id;
+                if message.offset == 0 {
+                    partition.history.resume_point = Some((partition.index, old_history_id));
+                }
+                if !partition.history.add_stream_records(mutations) {
+                    return self.replace_image(id);
+                }
+                if partition.history.history_id != old_history_id {
+                    self.schedule_read(id);
+                }
+                self.emit_log(id, index, mutations);
+            }
             (ImagePart::End(_) | ImagePart::Aborted, _) => {}
         }
     }
@@ -262,6 +289,7 @@ impl Capture {
     pub fn get_position(&self) -> ResumePosition {
         let get_position = |partition: &Partition| match partition.progress {
             Progress::Following(recovery_index) => {
+                let recovery_index = recovery_index ^ partition.history.history_id;
                 Some(PartitionPosition { index: partition.index, recovery_index })
             }
             Progress::Copying | Progress::Copied(_) => None,
@@ -297,10 +325,11 @@ impl Capture {
 
     fn emit_cut(&mut self) {
         let slowest = &self.partitions[usize::from(self.find_slowest_partition().0)];
-        if let Some(timestamp) = slowest.resolved_timestamp
-            && timestamp >= self.cut.min_timestamp
-            && timestamp > self.cut.timestamp
-        {
+        let Some(resolved_timestamp) = slowest.resolved_timestamp else { return };
+        self.unconfirmed_ranges.retain(|range| range.end > resolved_timestamp);
+        let starts = self.unconfirmed_ranges.iter().map(|range| range.start);
+        let timestamp = starts.fold(resolved_timestamp, CommitTimestamp::min);
+        if timestamp >= self.cut.min_timestamp && timestamp > self.cut.timestamp {
             self.cut.timestamp = timestamp;
             self.events.push_back(CaptureEvent::Cut(self.cut));
         }
@@ -335,6 +364,7 @@ impl Capture {
                 is_resumable: self.options.is_resumable,
             };
             partition.pending_read = Some(PendingRead {
+                after_index: index,
                 max_bytes: request.max_bytes,
                 sent_at: self.now,
                 is_obsolete: self.is_paused,
@@ -382,16 +412,22 @@ impl Capture {
         Ok(page)
     }
 
-    fn handle_page(&mut self, id: PartitionId, page: LogPage) {
+    /// Takes the `page` that follows `after_index`.
+    fn handle_page(&mut self, id: PartitionId, after_index: LogIndex, page: LogPage) {
         self.max_clock = self.max_clock.max(page.clock);
         self.cut.client_generation = self.cut.client_generation.max(page.client_generation);
         let partition = &mut self.partitions[usize::from(id.0)];
+        let [start_history_id, end_history_id] = page.history_ids.unwrap_or_default();
+        let HistoryTracker { history_id, resume_point } = partition.history;
+        // If a stream has passed `after_index`, the page says nothing about the history of its entries.
+        let is_adjacent = after_index == partition.index;
         // A forced recovery or old disks may have lost entries that were emitted. Those before a promotion have
         // the versions of another cluster. A stream can pass either barrier, so `partition.index` proves nothing.
         let is_same_log = match partition.progress {
-            Progress::Following(expected) => {
-                [0, page.history_ids[0]].contains(&(expected ^ page.recovery_index))
+            Progress::Following(expected) if is_adjacent => {
+                [0, start_history_id].contains(&(expected ^ history_id ^ page.recovery_index))
             }
+            Progress::Following(expected) => expected == page.recovery_index,
             Progress::Copied(lineage) => {
                 Some(page.recovery_index) <= partition.image_start_index
                     && page.position.is_none_or(|position| position.epoch.get_lineage() == lineage)
@@ -399,39 +435,50 @@ impl Capture {
             Progress::Copying => false,
         };
         if !is_same_log {
-            self.discard_partition(id);
-            return self.images.replace_stream(id);
+            return self.replace_image(id);
+        }
+        if let Progress::Following(expected) = &mut partition.progress {
+            if is_adjacent {
+                (*expected, partition.history.history_id) = (page.recovery_index, start_history_id);
+            }
+        } else if page.history_ids.is_some()
+            && (history_id == 0 || is_adjacent && history_id != start_history_id)
+        {
+            // The image may precede the record of the lease, which only its own stream can add to it.
+            return match resume_point {
+                None => self.images.await_entries(id),
+                Some(_) => self.replace_image(id),
+            };
         }
         let Some(position) = page.position else {
             // The primary may be new, and another copy may still have the entries.
-            // A stream does not name its history, so the next page defines that again.
-            if let Progress::Following(expected) = &mut partition.progress {
-                *expected = page.recovery_index;
-            }
             return self.images.request_stream(id, Some(partition.index));
         };
+        self.images.close_stream(id);
+        if !is_adjacent {
+            return self.schedule_read(id);
+        }
         if let Progress::Copied(_) = partition.progress {
             self.cut.min_timestamp = self.cut.min_timestamp.max(page.clock);
         }
-        let history_id = if position.index >= partition.index { page.history_ids[1] } else { 0 };
-        partition.progress = Progress::Following(page.recovery_index ^ history_id);
+        if partition.page_history_id.replace(end_history_id).unwrap_or(start_history_id)
+            != end_history_id
+        {
+            let start = partition.resolved_timestamp.unwrap_or(CommitTimestamp::ZERO);
+            self.unconfirmed_ranges.push(start..self.max_clock);
+        }
+        partition.progress = Progress::Following(page.recovery_index);
+        partition.history.history_id = end_history_id;
         partition.resolved_timestamp = partition.resolved_timestamp.max(page.resolved_timestamp);
-        self.images.close_stream(id);
         self.emit_log(id, position.index, page.records);
         if page.resolved_timestamp.is_none() {
             self.schedule_read(id);
         }
     }
 
-    /// Emits those of `records`, which end at `index`, that are new. A page and a stream can overlap.
-    fn emit_log(&mut self, id: PartitionId, index: LogIndex, mut records: &[u8]) {
+    /// Emits `records`, which follow the last emitted entry and end at `index`.
+    fn emit_log(&mut self, id: PartitionId, index: LogIndex, records: &[u8]) {
         let partition = &mut self.partitions[usize::from(id.0)];
-        let mut remainder = records;
-        while VersionedMutation::read(&mut remainder)
-            .is_ok_and(|record| record.version <= partition.index)
-        {
-            records = remainder;
-        }
         if !records.is_empty() {
             self.events.push_back(CaptureEvent::Log(id, records.to_vec()));
         }
@@ -441,13 +488,28 @@ impl Capture {
         }
     }
 
+    fn replace_image(&mut self, id: PartitionId) {
+        self.discard_partition(id);
+        self.images.replace_stream(id);
+    }
+
     /// Stops the cuts until the partition `id` has a new image.
     fn discard_partition(&mut self, id: PartitionId) {
         let partition = &mut self.partitions[usize::from(id.0)];
         (partition.progress, partition.resolved_timestamp) = (Progress::Copying, None);
         partition.image_start_index = None;
+        (partition.history, partition.page_history_id) = Default::default();
         if let Some(read) = &mut partition.pending_read {
             read.is_obsolete = true;
         }
     }
+}
+
+/// Returns those of `records` that belong to the entries after `index`.
+fn skip_entries(mut records: &[u8], index: LogIndex) -> &[u8] {
+    let mut remainder = records;
+    while VersionedMutation::read(&mut remainder).is_ok_and(|record| record.version <= index) {
+        records = remainder;
+    }
+    records
 }

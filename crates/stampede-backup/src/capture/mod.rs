@@ -5,6 +5,7 @@
 //! protocol, without I/O, and [`CaptureStream`] runs it against a cluster.
 
 pub(crate) mod connection;
+mod history;
 mod images;
 mod machine;
 mod source;

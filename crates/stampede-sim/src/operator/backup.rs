@@ -23,7 +23,7 @@ use crate::{LIVENESS_TIMEOUT, Simulation, Ticket};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often [`CaptureDriver::run_for`] passes the replies on.
 const STEP_DURATION: Duration = Duration::from_millis(1);
-/// The timeout of each request, and the silence after which a source of images counts as failed.
+/// The timeout of each request, and the default of [`CaptureDriver::source_timeout`].
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The settled state of one partition.
@@ -50,6 +50,8 @@ pub struct Backup {
 pub struct CaptureDriver {
     /// The events so far.
     pub events: Vec<CaptureEvent>,
+    /// The silence after which a source of images counts as failed.
+    pub source_timeout: Duration,
     capture: Capture,
     cluster_id: ClusterId,
     /// The last saved position, and the number of events before it.
@@ -73,6 +75,7 @@ impl CaptureDriver {
         let cluster_id = simulation.start_image_receiver();
         Self {
             events: Vec::new(),
+            source_timeout: REQUEST_TIMEOUT,
             capture: create_capture(simulation, cluster_id, &position),
             cluster_id,
             saved: (position, 0),
@@ -106,7 +109,7 @@ impl CaptureDriver {
         let (now, capture) = (simulation.get_time(), &mut self.capture);
         capture.handle_time(now);
         for (server, partition, bytes) in simulation.take_image_messages() {
-            self.source_deadlines.insert(server, now + REQUEST_TIMEOUT);
+            self.source_deadlines.insert(server, now + self.source_timeout);
             capture.handle_image_message(partition, &decode(&bytes).expect("the message is valid"));
         }
         for (server, _) in self.source_deadlines.extract_if(.., |_, deadline| *deadline <= now) {
@@ -145,7 +148,7 @@ impl CaptureDriver {
                         .push((start_call(Target::AnyServer, RequestBody::GetRouting), None));
                 }
                 CaptureAction::SendToReplica(server, partition, body) => {
-                    self.source_deadlines.entry(server).or_insert(now + REQUEST_TIMEOUT);
+                    self.source_deadlines.entry(server).or_insert(now + self.source_timeout);
                     start_call(Target::Replica(server, partition), body);
                 }
             }

@@ -14,6 +14,7 @@ mod feeds;
 mod forced_elections;
 mod log_leases;
 mod restores;
+mod rollbacks;
 mod standby;
 mod table_scans;
 mod undated_changes;
