@@ -45,8 +45,8 @@ def main():
     assert cluster.read_row("accounts", "ada") == {"payee": CORRECT_VALUE}, (
         "the primary's copy is wrong"
     )
-    diverged_id = follower_ids[0] if IS_CONTROL else find_diverged_server(cluster, follower_ids)
-    assert diverged_id, "no follower has stored the changed byte"
+    assert links.remaining_match_count == 0, "no byte was changed"
+    diverged_id = find_diverged_server(cluster, follower_ids) or follower_ids[0]
 
     [failed_id] = set(follower_ids) - {diverged_id}
     cluster.destroy_servers(failed_id)

@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use crate::checksum_stream::ChecksumStream;
 use crate::handshake::{
     convert_io_error, create_caller, create_transport_error, encode_hello, read_hello_reply,
 };
@@ -183,12 +184,17 @@ async fn open_stream(
         }
     };
     let mut stream = BufferedStream { transport, input: Vec::new(), consumed: 0 };
-    stream.write(&encode_hello(caller)).await?;
+    stream.write(&encode_hello(caller, options)).await?;
     loop {
         let mut remainder = stream.input.as_slice();
-        if let Some(identity) = read_hello_reply(&mut remainder)? {
+        if let Some((identity, has_checksums)) = read_hello_reply(&mut remainder)? {
             identity.check_cluster_name(options.cluster_name)?;
             stream.consumed = stream.input.len() - remainder.len();
+            if has_checksums {
+                let transport = ChecksumStream::new(stream.transport, remainder);
+                stream.transport = Box::new(transport.map_err(convert_io_error)?);
+                stream.consumed = stream.input.len();
+            }
             return Ok((stream, identity));
         }
         stream.read_more().await?;

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use stampede_protocol::channel::ChannelRequest;
+use stampede_protocol::checksum::{append_trailer, strip_trailer};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, write_frame};
 use stampede_protocol::handshake::{
@@ -36,9 +37,13 @@ pub(crate) fn create_caller(options: &ClientOptions, target: Option<ServerId>) -
     }
 }
 
-/// Returns the first frame of a connection to a server.
-pub(crate) fn encode_hello(caller: Caller) -> Vec<u8> {
-    encode_frame(&Hello::new(caller))
+/// Returns the first frame of a connection to a server. Without TLS, it offers checksums.
+pub(crate) fn encode_hello(caller: Caller, options: &ClientOptions) -> Vec<u8> {
+    let mut frame = encode_frame(&Hello::new(caller));
+    if options.tls.is_none() {
+        append_trailer(&mut frame);
+    }
+    frame
 }
 
 /// Returns the first frame of a connection to `stampede proxy`, for the server at `address`.
@@ -57,15 +62,18 @@ fn encode_frame(message: &impl serde::Serialize) -> Vec<u8> {
     frame
 }
 
-/// Removes the server's reply from `input`. Returns `None` if it is incomplete.
-pub(crate) fn read_hello_reply(input: &mut &[u8]) -> Result<Option<ServerIdentity>, Error> {
-    let reply = Frame::split(input, MAX_REPLY_BYTES)
-        .and_then(|frame| frame.map(|frame| decode_hello_reply(frame.get_body())).transpose());
+/// Removes the server's reply from `input`. Returns the server and whether it has accepted checksums, or
+/// `None` if the reply is incomplete.
+pub(crate) fn read_hello_reply(input: &mut &[u8]) -> Result<Option<(ServerIdentity, bool)>, Error> {
     let hint =
         "check that the address is not the HTTP address, and whether the server requires TLS";
-    reply
-        .map_err(|error| create_transport_error(format!("invalid handshake ({hint}): {error}")))?
-        .transpose()
+    let convert_error =
+        |error| create_transport_error(format!("invalid handshake ({hint}): {error}"));
+    let Some(frame) = Frame::split(input, MAX_REPLY_BYTES).map_err(convert_error)? else {
+        return Ok(None);
+    };
+    let (body, has_checksums) = strip_trailer(frame.get_body()).map_err(create_transport_error)?;
+    Ok(Some((decode_hello_reply(body).map_err(convert_error)??, has_checksums)))
 }
 
 /// Converts an I/O error. A rejected certificate is a problem of credentials, which no retry solves.

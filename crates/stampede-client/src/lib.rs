@@ -32,6 +32,7 @@
 
 pub mod admin;
 mod asynchronous;
+mod checksum_stream;
 mod connection;
 mod credentials;
 mod feed;

@@ -96,7 +96,7 @@ fn begin_frame(output: &mut Vec<u8>, partition: PartitionId) -> usize {
 }
 
 #[inline(always)]
-fn finish_frame(frame: &mut [u8]) {
+pub(crate) fn finish_frame(frame: &mut [u8]) {
     let length = (frame.len() - HEADER_BYTES) as u32;
     frame[..4].copy_from_slice(&length.to_le_bytes());
 }

@@ -6,6 +6,7 @@
 
 pub mod admin;
 pub mod channel;
+pub mod checksum;
 pub mod client;
 pub mod cluster_version;
 pub mod commit;

@@ -83,6 +83,7 @@ mod tests {
                 (proxy.accept().unwrap().0, Vec::new(), Vec::new());
             let hello = Hello::new(Caller::ProxyClient { token: String::new(), target: id });
             write_frame(&mut expected, PartitionId::NONE, &hello);
+            stampede_protocol::checksum::append_trailer(&mut expected);
             let mut input = vec![0; expected.len()];
             socket.read_exact(&mut input).unwrap();
             assert_eq!(input, expected);

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use mio::event::Event;
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token, Waker};
+use stampede_protocol::checksum::ChecksumCodec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
 
@@ -44,6 +45,10 @@ struct Socket {
     has_write_interest: bool,
     /// The start of an incomplete frame.
     partial_input: Vec<u8>,
+    /// Set once the server has accepted checksums.
+    checksums: Option<ChecksumCodec>,
+    /// The blocks of `checksums` that the stream has not accepted.
+    unsent_blocks: Vec<u8>,
 }
 
 /// Carries out a machine's [`Output`], and feeds it what arrives.
@@ -142,8 +147,10 @@ impl Sockets {
 
     /// Returns the number of sent bytes that the other end has not acknowledged.
     pub fn count_unacknowledged_bytes(&mut self, id: ConnectionId) -> usize {
-        let stream = self.find_socket(id).and_then(|socket| socket.stream.as_ref());
-        stream.map_or(0, Stream::count_unacknowledged_bytes)
+        let Some(Socket { stream: Some(stream), unsent_blocks, .. }) = self.find_socket(id) else {
+            return 0;
+        };
+        stream.count_unacknowledged_bytes() + unsent_blocks.len()
     }
 
     fn find_socket(&mut self, id: ConnectionId) -> Option<&mut Socket> {
@@ -181,6 +188,8 @@ impl Sockets {
             is_writable: false,
             has_write_interest: true,
             partial_input: Vec::new(),
+            checksums: None,
+            unsent_blocks: Vec::new(),
         });
         // A server forwards no channel to its peer, so such a connection is the client's own.
         if let (Some(path), None) = (&self.options.proxy_socket, proxy_target) {
@@ -212,7 +221,8 @@ impl Sockets {
         if socket.id == id {
             self.registry.register(&mut tcp, Token(id.to_index()), STREAM_INTEREST)?;
             socket.stream = Some(Stream::new(tcp, self.options.tls.as_ref())?);
-            socket.hello = encode_hello(create_caller(&self.options, socket.proxy_target));
+            socket.hello =
+                encode_hello(create_caller(&self.options, socket.proxy_target), &self.options);
             socket.address = Some(address);
             socket.is_writable = false;
             socket.fallback_addresses = addresses;
@@ -224,7 +234,11 @@ impl Sockets {
 impl Socket {
     fn write(&mut self, output: &mut Vec<u8>, registry: &Registry) -> io::Result<()> {
         let Some(stream) = self.stream.as_mut().filter(|_| self.is_writable) else { return Ok(()) };
-        match stream.write_from(output) {
+        let result = match &mut self.checksums {
+            Some(codec) => stream.write_blocks_from(output, codec, &mut self.unsent_blocks),
+            None => stream.write_from(output),
+        };
+        match result {
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
             result => result?,
         }
@@ -251,7 +265,7 @@ impl Socket {
         if event.is_readable() || is_closing {
             self.read(buffer, is_closing, machine)?;
         }
-        // Sends the handshake, and what TLS has buffered.
+        // Sends the handshake, and the records or blocks that are buffered.
         let mut hello = std::mem::take(&mut self.hello);
         self.write(&mut hello, registry).map_err(convert_io_error)?;
         self.hello = hello;
@@ -289,13 +303,12 @@ impl Socket {
     ) -> Result<(), Error> {
         self.fallback_addresses.clear();
         let mut partial_input = std::mem::take(&mut self.partial_input);
-        if partial_input.is_empty() {
-            let consumed = self.consume_frames(input, machine)?;
+        if partial_input.is_empty() && self.checksums.is_none() && self.is_established {
+            let consumed = machine.handle_frames(self.id, input).map_err(create_transport_error)?;
             partial_input.extend_from_slice(&input[consumed..]);
         } else {
-            partial_input.extend_from_slice(input);
-            let consumed = self.consume_frames(&partial_input, machine)?;
-            partial_input.drain(..consumed);
+            self.decode_input(input, &mut partial_input)?;
+            self.consume_frames(&mut partial_input, machine)?;
         }
         if !partial_input.is_empty() || partial_input.capacity() <= 2 * READ_BUFFER_BYTES {
             self.partial_input = partial_input;
@@ -303,18 +316,35 @@ impl Socket {
         Ok(())
     }
 
+    /// Appends the payload of `input` to `frames`.
+    fn decode_input(&mut self, input: &[u8], frames: &mut Vec<u8>) -> Result<(), Error> {
+        match &mut self.checksums {
+            Some(codec) => codec.decode_blocks(input, frames).map_err(create_transport_error)?,
+            None => frames.extend_from_slice(input),
+        }
+        Ok(())
+    }
+
+    /// Handles and removes the complete frames of `frames`.
     fn consume_frames<T>(
         &mut self,
-        input: &[u8],
+        frames: &mut Vec<u8>,
         machine: &mut ClientMachine<T>,
-    ) -> Result<usize, Error> {
-        let mut remainder = input;
+    ) -> Result<(), Error> {
         if !self.is_established {
-            let Some(identity) = read_hello_reply(&mut remainder)? else { return Ok(0) };
+            let mut remainder = &frames[..];
+            let Some((identity, has_checksums)) = read_hello_reply(&mut remainder)? else {
+                return Ok(());
+            };
             self.is_established = true;
+            self.checksums = has_checksums.then(ChecksumCodec::default);
+            let remainder = remainder.to_vec();
+            frames.clear();
+            self.decode_input(&remainder, frames)?;
             machine.handle_connected(self.id, &identity);
         }
-        let consumed = machine.handle_frames(self.id, remainder).map_err(create_transport_error)?;
-        Ok(input.len() - remainder.len() + consumed)
+        let consumed = machine.handle_frames(self.id, frames).map_err(create_transport_error)?;
+        frames.drain(..consumed);
+        Ok(())
     }
 }

@@ -7,6 +7,9 @@ use std::sync::Arc;
 use mio::net::{TcpStream, UnixStream};
 use rustls::{ClientConfig, ClientConnection};
 use stampede_credentials::get_tls_server_name;
+use stampede_protocol::checksum::ChecksumCodec;
+
+use crate::checksum_stream::MAX_WRITE_BYTES;
 
 /// rustls reads at most one record at a time, so a buffer saves system calls.
 const TLS_READ_BUFFER_BYTES: usize = 64 << 10;
@@ -65,6 +68,23 @@ impl Stream {
                 Err(error) => break Err(error),
             }
         };
+        output.drain(..offset);
+        result
+    }
+
+    /// Like [`Self::write_from`], but in the blocks of `codec`. `blocks` holds those that are not sent yet.
+    pub(super) fn write_blocks_from(
+        &mut self,
+        output: &mut Vec<u8>,
+        codec: &mut ChecksumCodec,
+        blocks: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let (mut offset, mut result) = (0, self.write_from(blocks));
+        while result.is_ok() && offset < output.len() {
+            let end = output.len().min(offset + MAX_WRITE_BYTES);
+            codec.encode_blocks(&output[offset..end], blocks);
+            (offset, result) = (end, self.write_from(blocks));
+        }
         output.drain(..offset);
         result
     }

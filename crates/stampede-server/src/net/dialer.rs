@@ -19,6 +19,7 @@ use super::handshake::{
     HANDSHAKE_TIMEOUT, HandshakeError, Transport, check_peer, convert_to_stream,
     create_invalid_request, read_body, write_message,
 };
+use super::plain_stream::PlainStream;
 use super::tls::connect_tls;
 use crate::error::ServerError;
 use crate::state::ServerState;
@@ -208,7 +209,7 @@ pub(super) async fn call_server(
     time_limit: Duration,
 ) -> Result<(Transport, ServerIdentity), HandshakeError> {
     let tls = state.credentials.as_deref().map(Credentials::get_peer_tls_config);
-    let result = timeout(time_limit, connect_as(caller, address, tls)).await;
+    let result = timeout(time_limit, connect_as(caller, address, tls, true)).await;
     result.map_err(io::Error::from)?.inspect_err(|error| stop_if_duplicate(state, error))
 }
 
@@ -217,11 +218,12 @@ pub(super) async fn connect_as(
     caller: Caller,
     address: &str,
     tls: Option<Arc<rustls::ClientConfig>>,
+    offers_checksums: bool,
 ) -> Result<(Transport, ServerIdentity), HandshakeError> {
     let socket = connect_socket(address, CONNECT_TIMEOUT).await?;
     let transport = match tls {
         Some(tls) => Either::Right(connect_tls(tls, socket).await?),
-        None => Either::Left(socket),
+        None => Either::Left(PlainStream { socket, has_checksums: offers_checksums }),
     };
     introduce_caller(caller, transport).await
 }

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use serde::Serialize;
 use socket2::{SockRef, TcpKeepalive};
+use stampede_protocol::checksum::{append_trailer, strip_trailer};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, HEADER_BYTES, write_frame};
 use stampede_protocol::handshake::{MAX_HANDSHAKE_BYTES, ServerIdentity};
 use stampede_protocol::id::PartitionId;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::either::Either;
 
 use super::Stream;
+use super::plain_stream::PlainStream;
 use super::tls::TlsStream;
 
 /// Bounds the TLS handshake and the exchange of the first frames together.
@@ -25,7 +26,18 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
 const PEER_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A connection before it reaches a worker.
-pub(super) type Transport = Either<TcpStream, TlsStream>;
+pub(super) type Transport = Either<PlainStream, TlsStream>;
+
+pub(super) fn has_checksums(transport: &Transport) -> bool {
+    matches!(transport, Either::Left(PlainStream { has_checksums: true, .. }))
+}
+
+/// Sets whether the next handshake frame offers or accepts checksums. TLS needs none.
+pub(super) fn set_checksums(transport: &mut Transport, is_enabled: bool) {
+    if let Either::Left(stream) = transport {
+        stream.has_checksums = is_enabled;
+    }
+}
 
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]
@@ -52,10 +64,8 @@ pub(super) fn create_invalid_request(message: impl ToString) -> Error {
     Error::new(ErrorCode::InvalidRequest, message.to_string())
 }
 
-/// Returns the body of one frame, and reads no byte beyond it.
-pub(super) async fn read_body(
-    reader: &mut (impl AsyncRead + Unpin),
-) -> Result<Vec<u8>, HandshakeError> {
+/// Returns the body of one frame without its checksum, and reads no byte beyond it.
+pub(super) async fn read_body(reader: &mut Transport) -> Result<Vec<u8>, HandshakeError> {
     let mut header = [0; HEADER_BYTES];
     reader.read_exact(&mut header).await?;
     Frame::split(&mut &header[..], MAX_HANDSHAKE_BYTES).map_err(|error| {
@@ -64,15 +74,20 @@ pub(super) async fn read_body(
     let [l0, l1, l2, l3, ..] = header;
     let mut body = vec![0; u32::from_le_bytes([l0, l1, l2, l3]) as usize];
     reader.read_exact(&mut body).await?;
-    Ok(body)
+    let (message, has_trailer) = strip_trailer(&body).map_err(io::Error::from)?;
+    set_checksums(reader, has_trailer);
+    Ok(message.to_vec())
 }
 
 pub(super) async fn write_message(
-    writer: &mut (impl AsyncWrite + Unpin),
+    writer: &mut Transport,
     message: &impl Serialize,
 ) -> io::Result<()> {
     let mut frame = Vec::new();
     write_frame(&mut frame, PartitionId::NONE, message);
+    if has_checksums(writer) {
+        append_trailer(&mut frame);
+    }
     writer.write_all(&frame).await?;
     writer.flush().await
 }
@@ -113,7 +128,7 @@ pub(super) fn check_peer(local: &ServerIdentity, remote: &ServerIdentity) -> Res
 /// Sets the socket options of a connection whose handshake is complete.
 pub(super) fn configure_transport(transport: &Transport, is_peer: bool) -> io::Result<()> {
     let options = SockRef::from(match transport {
-        Either::Left(socket) => socket,
+        Either::Left(stream) => &stream.socket,
         Either::Right(stream) => &stream.socket,
     });
     options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
@@ -127,7 +142,10 @@ pub(super) fn configure_transport(transport: &Transport, is_peer: bool) -> io::R
 pub(super) fn convert_to_stream(transport: Transport, is_peer: bool) -> io::Result<Stream> {
     configure_transport(&transport, is_peer)?;
     Ok(match transport {
-        Either::Left(socket) => Stream::new(socket.into_std()?),
+        Either::Left(PlainStream { socket, has_checksums: false }) => {
+            Stream::new(socket.into_std()?)
+        }
+        Either::Left(PlainStream { socket, .. }) => Stream::with_checksums(socket.into_std()?),
         Either::Right(TlsStream { socket, records, input, .. }) => {
             Stream::with_tls(socket.into_std()?, records, input)
         }

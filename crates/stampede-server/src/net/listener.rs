@@ -26,11 +26,12 @@ use super::connection_timing::read_timing;
 use super::duplicate_id::{check_unique_id, register_peer};
 use super::handshake::{
     HANDSHAKE_TIMEOUT, HandshakeError, Transport, check_peer, convert_to_stream,
-    create_invalid_request, read_body, write_message,
+    create_invalid_request, has_checksums, read_body, set_checksums, write_message,
 };
 use super::handshake_pool::HandshakePool;
 use super::heartbeats::assign_heartbeat_connection;
 use super::join::{create_starting_error, wait_for_acceptance};
+use super::plain_stream::PlainStream;
 use super::reachability::check_address;
 use super::tls::accept_tls;
 use super::{Remote, proxy, select_receiver};
@@ -140,7 +141,7 @@ async fn admit_connection(
         Some(credentials) if is_tls_client(&socket).await? => {
             Either::Right(accept_tls(credentials.get_listener_tls_config(), socket).await?)
         }
-        _ => Either::Left(socket),
+        _ => Either::Left(PlainStream { socket, has_checksums: false }),
     };
     admit_transport(state, transport).await
 }
@@ -153,8 +154,12 @@ pub(super) async fn admit_transport(
     let (worker_index, remote, grant) = match admit_caller(state, &mut transport).await {
         Ok(Admission::Worker { worker_index, remote, grant }) => (worker_index, remote, grant),
         Ok(Admission::Proxy { target, caller }) => {
-            return match proxy::connect_target(state, target, caller).await {
+            return match proxy::connect_target(state, target, caller, has_checksums(&transport))
+                .await
+            {
                 Ok((target, identity)) => {
+                    // The blocks are forwarded unchanged, so their checksums cover both connections.
+                    set_checksums(&mut transport, has_checksums(&target));
                     write_message(&mut transport, &create_hello_reply(&identity)).await?;
                     tokio::spawn(proxy::forward_bytes(Arc::clone(state), transport, target));
                     Ok(())

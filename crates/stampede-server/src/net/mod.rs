@@ -11,6 +11,7 @@ mod handshake_pool;
 pub(crate) mod heartbeats;
 pub(crate) mod join;
 pub(crate) mod listener;
+mod plain_stream;
 pub(crate) mod proxy;
 pub(crate) mod reachability;
 mod socket;

@@ -17,7 +17,7 @@ use stampede_protocol::id::ServerId;
 use super::callback::request_callback;
 use super::dialer::{connect_as, introduce_caller};
 use super::forwarding::WriteBudget;
-use super::handshake::{HandshakeError, Transport, configure_transport};
+use super::handshake::{HandshakeError, Transport, configure_transport, set_checksums};
 use crate::state::ServerState;
 
 static WRITE_BUDGET: WriteBudget = WriteBudget::new();
@@ -57,6 +57,7 @@ pub(super) async fn connect_target(
     state: &ServerState,
     target: ServerId,
     caller: Caller,
+    offers_checksums: bool,
 ) -> Result<(Transport, ServerIdentity), Error> {
     let create_error = |cause: &str| {
         let message =
@@ -79,11 +80,13 @@ pub(super) async fn connect_target(
         }
         Ok((transport, identity))
     };
-    let mut dial =
-        std::pin::pin!(async { verify_target(connect_as(caller.clone(), &address, tls).await) });
+    let mut dial = std::pin::pin!(async {
+        verify_target(connect_as(caller.clone(), &address, tls, offers_checksums).await)
+    });
     let mut callback = std::pin::pin!(async {
         tokio::time::sleep(CALLBACK_DELAY).await;
-        let transport = request_callback(state, target).await?;
+        let mut transport = request_callback(state, target).await?;
+        set_checksums(&mut transport, offers_checksums);
         Some(verify_target(introduce_caller(caller.clone(), transport).await))
     });
     let result = tokio::select! {

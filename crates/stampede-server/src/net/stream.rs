@@ -1,4 +1,4 @@
-//! A non-blocking connection with optional TLS. Its buffers hold only what the socket or the
+//! A non-blocking connection with optional TLS or checksums. Its buffers hold only what the socket or the
 //! consumer did not take, so an idle connection has none.
 
 use std::io;
@@ -8,6 +8,7 @@ use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 use stampede_credentials::TokenGrant;
 use stampede_protocol::channel::ChannelId;
+use stampede_protocol::checksum::{ChecksumCodec, ChecksumMismatch};
 use stampede_protocol::frame::FrameError;
 
 use super::socket::{SharedMultiplexer, Socket};
@@ -23,6 +24,9 @@ const MAX_SHARED_CAPACITY: usize = 1 << 20;
 #[derive(Default)]
 pub(crate) struct StreamBuffers {
     input: Vec<u8>,
+    /// The verified payload of the blocks in `input`.
+    payload: Vec<u8>,
+    /// The TLS records or the blocks of one write.
     ciphertext: Vec<u8>,
 }
 
@@ -33,11 +37,15 @@ pub(crate) enum ReceiveError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Frame(#[from] FrameError),
+    #[error(transparent)]
+    Checksum(#[from] ChecksumMismatch),
 }
 
 pub(crate) struct Stream {
     socket: Socket,
     tls: Option<Box<RecordLayer>>,
+    /// Set only without `tls`.
+    checksums: Option<ChecksumCodec>,
     /// The plaintext of an incomplete frame.
     input: Vec<u8>,
     /// Bytes, encrypted if `tls` is set, that the socket has not accepted.
@@ -63,11 +71,17 @@ impl Stream {
         Self {
             socket,
             tls: None,
+            checksums: None,
             input: Vec::new(),
             output: BytesMut::new(),
             sent_bytes: 0,
             grant: None,
         }
+    }
+
+    /// Wraps a non-blocking `socket` whose handshake has enabled checksums.
+    pub(super) fn with_checksums(socket: std::net::TcpStream) -> Self {
+        Self { checksums: Some(ChecksumCodec::default()), ..Self::new(socket) }
     }
 
     /// Wraps a non-blocking `socket` whose `records` have already yielded the unconsumed `input`.
@@ -97,7 +111,9 @@ impl Stream {
     }
 
     pub fn get_input_bytes(&self) -> usize {
-        self.input.len() + self.socket.count_buffered_bytes()
+        self.input.len()
+            + self.checksums.as_ref().map_or(0, ChecksumCodec::count_buffered_bytes)
+            + self.socket.count_buffered_bytes()
     }
 
     pub fn get_output_bytes(&self) -> usize {
@@ -122,9 +138,14 @@ impl Stream {
         buffer.resize(buffer.len().max(HEADROOM_BYTES + max_bytes), 0);
         let read_bytes = self.socket.read_once(&mut buffer[HEADROOM_BYTES..][..max_bytes])?;
         let buffer = &mut buffer[..HEADROOM_BYTES + read_bytes];
-        let plaintext = match &mut self.tls {
-            Some(tls) => tls.open_records(buffer)?,
-            None => &buffer[HEADROOM_BYTES..],
+        let plaintext = match (&mut self.tls, &mut self.checksums) {
+            (Some(tls), _) => tls.open_records(buffer)?,
+            (None, Some(codec)) => {
+                buffers.payload.clear();
+                codec.decode_blocks(&buffer[HEADROOM_BYTES..], &mut buffers.payload)?;
+                &buffers.payload
+            }
+            (None, None) => &buffer[HEADROOM_BYTES..],
         };
         if self.input.is_empty() {
             let consumed = consume(plaintext)?;
@@ -139,10 +160,16 @@ impl Stream {
 
     /// Writes `plaintext` with at most one system call, and buffers the remainder.
     pub fn send(&mut self, buffers: &mut StreamBuffers, plaintext: &[u8]) -> io::Result<()> {
-        let Some(tls) = &mut self.tls else { return self.write_bytes(plaintext) };
         let ciphertext = &mut buffers.ciphertext;
-        let result =
-            tls.seal_records(plaintext, ciphertext).and_then(|()| self.write_bytes(ciphertext));
+        let result = match (&mut self.tls, &mut self.checksums) {
+            (Some(tls), _) => tls.seal_records(plaintext, ciphertext),
+            (None, Some(codec)) => {
+                codec.encode_blocks(plaintext, ciphertext);
+                Ok(())
+            }
+            (None, None) => return self.write_bytes(plaintext),
+        };
+        let result = result.and_then(|()| self.write_bytes(ciphertext));
         ciphertext.clear();
         ciphertext.shrink_to(MAX_SHARED_CAPACITY);
         result

@@ -295,6 +295,11 @@ impl Connections {
                 self.counters.invalid_frame_count += 1;
                 (0, Err(io::Error::other(error)))
             }
+            Err(ReceiveError::Checksum(error)) => {
+                tracing::warn!(?origin, %error, "closing a connection");
+                self.counters.invalid_frame_count += 1;
+                (0, Err(error.into()))
+            }
             Err(ReceiveError::Io(error)) => (0, Err(error)),
         };
         if connection.stream.get_socket().is_some() {

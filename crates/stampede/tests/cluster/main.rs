@@ -3,6 +3,7 @@
 mod backup;
 mod bad_input;
 mod bench;
+mod checksums;
 mod client;
 mod cluster_change;
 mod data_commands;
