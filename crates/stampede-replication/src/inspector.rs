@@ -53,6 +53,16 @@ impl<'a> ReplicaInspector<'a> {
             && (log.get_commit_index() == log.get_last_index() || silence < MAX_UNCOMMITTED_AGE)
     }
 
+    /// Returns whether the state reflects a committed configuration that names this process (R5), and no
+    /// recovery or comparison has refuted it since. Any other copy may be from an arbitrarily old disk.
+    pub fn has_caught_up(self) -> bool {
+        let copy = &self.replica.copy;
+        let is_joined = copy.log.get_configurations().first().is_some_and(|(index, committed)| {
+            *index <= copy.log.get_applied_index() && committed.has_member(self.view.turn.member)
+        });
+        is_joined && copy.has_current_lineage() && !copy.comparator.is_diverged()
+    }
+
     /// Returns the follower's estimate of the clock against which rows expire.
     pub fn estimate_clock_ms(self) -> Option<u64> {
         let estimates = self.replica.copy.clock.estimates.iterate_estimates(self.view.turn.now);

@@ -177,7 +177,7 @@ impl Partition {
     }
 
     /// Answers a stale read on a replica that is no primary (R40). One that may be far behind answers only a
-    /// client that has tried elsewhere.
+    /// client that has tried elsewhere, and one that has not caught up since its start answers none.
     fn try_read_copy(
         &mut self,
         caller: Caller,
@@ -188,6 +188,7 @@ impl Partition {
         (self.replica.has_copy() && !self.replica.is_primary()).then_some(())?;
         self.replica.apply_deferred_entries();
         let inspector = environment.inspect(&self.replica);
+        inspector.has_caught_up().then_some(())?;
         (execute.is_resend || inspector.is_recent_follower()).then_some(())?;
         let (partition, state) = (self.replica.get_partition(), self.replica.get_state());
         let copy = FollowerCopy { partition, state, clock_ms: inspector.estimate_clock_ms() };

@@ -4,7 +4,7 @@ use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Consistency, Row, Transaction};
-use stampede_sim::{Node, Simulation, Verdict};
+use stampede_sim::{DiskDamage, Node, Simulation, Verdict};
 
 use super::real_time::{create_options, create_split_cluster};
 use super::{create_read, decode_balances, start_read};
@@ -62,6 +62,32 @@ fn any_last_copy_serves_stale_reads() {
             assert!(latency < limit, "copy {survivor_index}, is_paused={is_paused}: {latency:?}");
         }
     }
+}
+
+#[test]
+fn copy_from_an_old_disk_serves_no_stale_read_until_it_has_caught_up() {
+    let mut simulation = create_connected_cluster(2);
+    let members = simulation.get_members(PARTICIPANT);
+    simulation.run_for(to_millis(1000));
+    let old_disk = simulation.snapshot_disk(members[1]);
+    simulation.execute(1, &create_deposit(&simulation, &[PARTICIPANT])).unwrap();
+    simulation.run_for(to_millis(1000));
+    simulation.kill_server(members[1]);
+    simulation.damage_disk(members[1], DiskDamage::RollBack(old_disk));
+    [0, 2].into_iter().for_each(|index| simulation.pause_server(members[index]));
+    simulation.start_server(members[1]);
+    simulation.run_for(to_millis(1000));
+    let read = create_read(&simulation, &[PARTICIPANT]);
+    let ticket = start_read(&mut simulation, 3, &read, Consistency::Stale);
+    let result = simulation.wait_for_transaction(ticket);
+    assert!(result.is_err(), "read {:?}", decode_balances(&read, &result.unwrap()));
+
+    [0, 2].into_iter().for_each(|index| simulation.resume_server(members[index]));
+    simulation
+        .wait_until("the copy rejoins", |simulation| simulation.is_partition_healthy(PARTICIPANT));
+    simulation.run_for(to_millis(1000));
+    [0, 2].into_iter().for_each(|index| simulation.kill_server(members[index]));
+    assert_eq!(read_stale_balances(&mut simulation, &[PARTICIPANT]), [1]);
 }
 
 #[test]
