@@ -33,9 +33,13 @@ replicated. Only the addresses of `--source` were stored, so the process now add
 The `switchover` of 0.2.0 took a claimed fence for its own, so such a partition now refuses the request to fence it.
 Another tester found that a source at a minority of the addresses in `--source` counted as lost, so the check now supplies the source's name.
 
+A model tester of anomalies then cut the source off from both the operator and the following process. `promote` took it for lost, and only printed a note. No command can tell those two
+apart, so it now refuses unless every partition has shown its fence, or the operator passes `--source-stopped`. The other checks still run with that flag. A lease that makes the source fence
+itself was not built: the loss of the standby would then stop production. `retire-source` needs no flag, because running it is that statement.
+
 **Test.** The scenarios of `backups::standby::fences`. `commands_in_random_order_leave_at_most_one_writable_cluster` interrupts, repeats and delays the commands.
 
 **Cost.** A promotion waits 2 s for a source that is silent, and at least 1 s for a cut that stands still, at the same time. A switchover needs its source at cluster version 2.
 
-**Remains.** No command can tell a lost source from one that is cut off from both the operator and the following process. A backup holds no addresses, so after a restore
+**Remains.** A false `--source-stopped` leaves two writable clusters. A backup holds no addresses, so after a restore
 `retire-source` checks only with `--source`. The `promote` and `retire-source` of 0.2.0 check nothing.

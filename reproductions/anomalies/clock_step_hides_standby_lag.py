@@ -56,7 +56,7 @@ def main():
     print(standby.check_command("standby", "status"))
     source.kill_servers()
     kill_time = time.monotonic()
-    print(standby.check_command("standby", "promote"))
+    print(standby.check_command("standby", "promote", "--source-stopped"))
     lost_count = OUTAGE_S - standby.check_command("export").count('"orders"')
     time.sleep(max(0, kill_time + OUTAGE_S - time.monotonic()))
     [backup_age_s] = parse_metric(

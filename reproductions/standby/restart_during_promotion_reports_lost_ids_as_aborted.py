@@ -68,7 +68,7 @@ def run_trial():
         )
         transaction_ids = [client.execute(order).transaction_id for order in orders]
     source.destroy_cluster()
-    promotion = spawn_process(standby.build_command("standby", "promote"))
+    promotion = spawn_process(standby.build_command("standby", "promote", "--source-stopped"))
     if not IS_CONTROL:
         # All servers crash as the partitions begin to open, and restart at once.
         wait_for_opening(standby, promotion)
@@ -78,7 +78,7 @@ def run_trial():
     standby.wait_until_ready()
     if promotion.returncode != 0:
         print("the first promote failed:", read_output(promotion))
-        standby.check_command("standby", "promote")
+        standby.check_command("standby", "promote", "--source-stopped")
     with stampede.Client(standby.get_seeds()) as client:
         statuses = collections.Counter(
             client.get_status(transaction_id=id).status for id in transaction_ids

@@ -123,6 +123,13 @@ pub enum StandbyError {
          `stampede standby fence` on it and pass its addresses as --source"
     )]
     CutAdvances,
+    /// The source may be lost, or cut off from this command and the following process.
+    #[error(
+        "the source, or a part of it, does not answer, and may still serve clients behind a failed link; \
+         make sure that it is destroyed, stopped or fenced for good, and repeat the command with \
+         --source-stopped"
+    )]
+    SourceSilent,
     /// A server at the addresses of the source has refused the inspection.
     #[error(
         "cannot check whether the source is fenced; pass --source, --source-token-file or --source-ca-file"

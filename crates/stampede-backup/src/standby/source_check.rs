@@ -1,4 +1,5 @@
-//! Refuses a promotion or a retirement while the source is known to run without a fence (R63, R67).
+//! Refuses a promotion or a retirement while the source is known to run without a fence, and a promotion while
+//! it may do so (R63, R67).
 
 use std::time::Duration;
 
@@ -66,10 +67,12 @@ async fn fetch_source_clusters(client: &Client) -> Result<Vec<ClusterId>, Standb
 }
 
 /// Precedes the unplanned promotion of `standby`, and claims the fences that it finds. `source` is a client of
-/// the source's addresses, if those are known.
+/// the source's addresses, if those are known. `is_source_stopped` is the operator's statement that a partition
+/// which does not answer will never serve again.
 pub async fn check_source_for_promotion(
     standby: &Client,
     source: Option<&Client>,
+    is_source_stopped: bool,
 ) -> Result<SourceState, StandbyError> {
     let roles = ClusterRoles::fetch_roles(standby).await?;
     let source_ids = [roles.find_source().ok_or(StandbyError::NotAStandby)?];
@@ -90,6 +93,9 @@ pub async fn check_source_for_promotion(
     check_fenced(&reports)?;
     if is_advancing? && !has_all_reports(&reports) {
         return Err(StandbyError::CutAdvances);
+    }
+    if !is_source_stopped && !has_all_reports(&reports) {
+        return Err(StandbyError::SourceSilent);
     }
     claim_reported_fences(source, &reports, successor).await
 }

@@ -176,9 +176,11 @@ pub fn start_checked_promotion(
     source: &mut Simulation,
     standby: &mut Simulation,
     has_addresses: bool,
+    is_source_stopped: bool,
 ) -> PromotionTicket {
     start_pair_command(source, standby, async move |source, standby| {
-        check_source_for_promotion(&standby, has_addresses.then_some(&source)).await?;
+        check_source_for_promotion(&standby, has_addresses.then_some(&source), is_source_stopped)
+            .await?;
         promote_standby(&standby, None).await
     })
 }

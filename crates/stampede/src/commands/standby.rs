@@ -10,6 +10,7 @@ use stampede_backup::standby::{
     ClusterRoles, check_source_for_promotion, follow_source, promote_standby, remove_claimed_fence,
     set_fenced, switch_over,
 };
+use stampede_client::Client;
 use stampede_protocol::standby::{Promotion, Role};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_server::ShutdownSignals;
@@ -39,8 +40,11 @@ enum Action {
     /// Makes the standby serve its last cut. Later commits of the source are lost.
     ///
     /// It needs neither the source nor the following process, but is refused while the source is known to run
-    /// without a fence. If it is interrupted, repeat it.
+    /// without a fence. A source that does not answer needs --source-stopped. If it is interrupted, repeat it.
     Promote {
+        /// State that a source which does not answer will never serve again. If it does, both clusters accept writes
+        #[arg(long, help_heading = "Source")]
+        source_stopped: bool,
         #[command(flatten)]
         source: SourceCheckArguments,
         #[command(flatten)]
@@ -100,8 +104,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.action {
         None => run_follower(&arguments.clusters).await,
         Some(Action::Status(arguments)) => print_status(&arguments).await,
-        Some(Action::Promote { source, arguments }) => {
-            let result = run_promotion(&source, &arguments.cluster).await;
+        Some(Action::Promote { source_stopped, source, arguments }) => {
+            let result = run_promotion(&source, source_stopped, &arguments.cluster).await;
             print_promotion(result.context("cannot promote the standby")?, arguments.json)
         }
         Some(Action::Switchover(arguments)) => {
@@ -122,10 +126,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn run_promotion(
     source: &SourceCheckArguments,
+    is_source_stopped: bool,
     cluster: &ClusterArguments,
 ) -> anyhow::Result<Promotion> {
     let client = cluster.connect().await?;
-    source.run_check(&client, cluster, check_source_for_promotion).await?;
+    let check_source = async |standby: &Client, source: Option<&Client>| {
+        check_source_for_promotion(standby, source, is_source_stopped).await
+    };
+    source.run_check(&client, cluster, check_source).await?;
     Ok(promote_standby(&client, None).await?)
 }
 

@@ -68,7 +68,8 @@ async fn standby_is_promoted_without_its_source_and_then_switches_over_to_anothe
     let follower = spawn_follower(&first_addresses, &second_addresses);
     replicate_increments(&first, &second).await;
     drop(first);
-    assert_eq!(run_standby_command(&second, &["promote"]).await["is_lossless"], false);
+    let promotion = run_standby_command(&second, &["promote", "--source-stopped"]).await;
+    assert_eq!(promotion["is_lossless"], false);
     assert_eq!(run_standby_command(&second, &["status"]).await["state"], "promoted");
     drop(follower);
 

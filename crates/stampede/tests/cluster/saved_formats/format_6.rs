@@ -8,7 +8,9 @@ use tokio::process::{Child, Command};
 
 use super::FIXTURE_DIRECTORY;
 use super::crashed_cluster::{audit_rows, install_fixture, select_numbers, start_empty_cluster};
-use crate::harness::{EXECUTABLE, TestCluster, run_command, run_on_cluster, wait_until};
+use crate::harness::{
+    EXECUTABLE, TestCluster, assert_command_fails, run_command, run_on_cluster, wait_until,
+};
 
 pub const FORMAT_6_FIXTURE: &str = "release-0.2.0";
 const STANDBY_FIXTURE: &str = "release-0.2.0/standby";
@@ -60,7 +62,9 @@ async fn continuous_backup_is_restored_and_continued() {
 #[tokio::test]
 async fn standby_is_promoted_without_its_source() {
     let standby = start_fixture(STANDBY_FIXTURE).await;
-    run_on_cluster(&standby, &["standby", "promote"]).await;
+    let promote = ["standby", "promote", "--cluster", &standby.get_addresses().join(",")];
+    assert_command_fails(&promote, "--source-stopped").await;
+    run_on_cluster(&standby, &["standby", "promote", "--source-stopped"]).await;
     assert!(audit_rows(&standby).await.is_superset(&(0..COPIED_CHECKOUT_COUNT).collect()));
 }
 

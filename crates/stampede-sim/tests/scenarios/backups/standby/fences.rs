@@ -42,7 +42,16 @@ fn count_serving_partitions(simulation: &mut Simulation) -> usize {
 
 impl ClusterPair {
     fn promote_with_check(&mut self, has_addresses: bool) -> Result<Promotion, StandbyError> {
-        let ticket = start_checked_promotion(&mut self.source, &mut self.standby, has_addresses);
+        self.promote_with_statement(has_addresses, false)
+    }
+
+    fn promote_with_statement(
+        &mut self,
+        has_addresses: bool,
+        is_source_stopped: bool,
+    ) -> Result<Promotion, StandbyError> {
+        let (source, standby) = (&mut self.source, &mut self.standby);
+        let ticket = start_checked_promotion(source, standby, has_addresses, is_source_stopped);
         self.driver.wait_for_promotion(&mut self.source, &mut self.standby, ticket)
     }
 
@@ -155,9 +164,29 @@ fn promotion_right_after_the_loss_of_the_source_is_not_refused() {
     pair.replicate_transfer();
     pair.source.list_servers().into_iter().for_each(|server| pair.source.kill_server(server));
     let start_time = pair.standby.get_time();
-    pair.promote_with_check(true).unwrap();
+    pair.promote_with_statement(true, true).unwrap();
     let duration = pair.standby.get_time() - start_time;
     assert!(duration < to_millis(5000), "the promotion took {duration:?}");
+}
+
+#[test]
+fn promotion_beside_a_silent_source_needs_the_statement_that_it_has_stopped() {
+    let mut pair = ClusterPair::new();
+    pair.kill_process();
+    // The statement does not override a source that answers.
+    let result = pair.promote_with_statement(true, true);
+    assert!(matches!(result, Err(StandbyError::SourceNotFenced(_))), "{result:?}");
+    assert!(matches!(pair.promote_with_check(false), Err(StandbyError::SourceSilent)));
+    // One partition is cut off, and the others are fenced.
+    intercept(&mut pair.source, Verdict::Drop, |message| {
+        message.partition == PARTICIPANT && get_standby_request(message).is_some()
+    });
+    assert!(change_fence(&mut pair.source, true).is_err());
+    assert!(matches!(pair.promote_with_check(true), Err(StandbyError::SourceSilent)));
+    pair.source.clear_filter();
+    assert!(!fetch_roles(&mut pair.standby).has_promotion_begun());
+    change_fence(&mut pair.source, false).unwrap();
+    pair.commit_transfer();
 }
 
 #[test]
@@ -205,7 +234,7 @@ fn run_random_commands(pair: &mut ClusterPair, rng: &mut SmallRng) {
     for _ in 0..12 {
         match rng.random_range(0..8) {
             0..3 => _ = start_switchover(&mut pair.source, &mut pair.standby),
-            3 => _ = start_checked_promotion(&mut pair.source, &mut pair.standby, true),
+            3 => _ = start_checked_promotion(&mut pair.source, &mut pair.standby, true, false),
             4 => pair.start_process(),
             index => {
                 pair.source.restart_client(FENCE_CLIENT_INDEX, 0);
