@@ -1,9 +1,7 @@
 //! Requests that several operations of this crate make.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use stampede_client::{CallResponse, Client, Target};
@@ -14,10 +12,12 @@ use stampede_protocol::frame::decode;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW;
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
+use stampede_protocol::standby::{OpeningCause, RoleReport, StandbyRequest};
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 
 use crate::BackupError;
 use crate::error::{create_response_error, create_unavailable_error};
+use crate::standby::encode_request;
 use crate::versions::fetch_median_time;
 
 /// The number of small requests in flight.
@@ -107,8 +107,8 @@ async fn query_any_primary(
 /// requests that are under way. Returns whether the cluster has rows.
 pub async fn record_import(client: &Client, lead: Duration) -> Result<bool, BackupError> {
     let partitions = (0..client.get_partition_count().await?).map(PartitionId);
-    let compute_floor = |time: Duration| (time + lead).saturating_sub(MAX_KEY_CLOCK_SKEW);
-    raise_key_floors(client, partitions.collect(), compute_floor).await
+    let time = fetch_median_time(client, Duration::ZERO).await?;
+    raise_key_floors(client, partitions, (time + lead).saturating_sub(MAX_KEY_CLOCK_SKEW)).await
 }
 
 /// Makes `partitions` expire every idempotency key so far that names no lineage. Returns once a new UUID is above
@@ -117,7 +117,16 @@ pub async fn record_key_loss(
     client: &Client,
     partitions: impl Iterator<Item = PartitionId>,
 ) -> Result<(), BackupError> {
-    raise_key_floors(client, partitions.collect(), |time| time + MAX_KEY_CLOCK_SKEW).await?;
+    expire_earlier_keys(client, partitions, Duration::ZERO).await
+}
+
+async fn expire_earlier_keys(
+    client: &Client,
+    partitions: impl Iterator<Item = PartitionId>,
+    source_time: Duration,
+) -> Result<(), BackupError> {
+    let time = fetch_median_time(client, source_time).await?;
+    raise_key_floors(client, partitions, time + MAX_KEY_CLOCK_SKEW).await?;
     client.get_runtime().start_timer(MAX_KEY_CLOCK_SKEW).await;
     Ok(())
 }
@@ -132,35 +141,20 @@ pub async fn record_source(client: &Client) -> Result<bool, BackupError> {
 /// States that the clusters from which this one was restored, promoted or imported will never commit again (R67).
 /// Returns whether any partition had yet to record that.
 pub async fn retire_source(client: &Client) -> Result<bool, BackupError> {
-    let request =
-        TransactionRequest::RetireSource(fetch_median_time(client).await?.as_millis() as u64);
+    let time = fetch_median_time(client, Duration::ZERO).await?;
+    let request = TransactionRequest::RetireSource(time.as_millis() as u64);
     let partitions = (0..client.get_partition_count().await?).map(PartitionId);
     query_any_primary(client, partitions, request).await
 }
 
-/// `compute_floor` gets the median of the primaries' clocks, so that one wrong clock does not change the floor.
-/// Returns whether any of `partitions` has rows.
+/// Expires the UUIDs up to the Unix time `floor`. Returns whether any of `partitions` has rows.
 async fn raise_key_floors(
     client: &Client,
-    partitions: Vec<PartitionId>,
-    compute_floor: impl FnOnce(Duration) -> Duration,
+    partitions: impl Iterator<Item = PartitionId>,
+    floor: Duration,
 ) -> Result<bool, BackupError> {
-    let routing = client.get_routing().await?;
-    let get_primary = |partition| routing.get_route(partition).and_then(|route| route.primary);
-    let samples = BTreeMap::from_iter(
-        partitions.iter().map(|&partition| (get_primary(partition), partition)),
-    );
-    let queries = samples.into_values().map(|partition| {
-        query_primary::<Duration>(client, partition, TransactionRequest::GetUnixTime)
-    });
-    let mut times = try_join_all(queries).await?;
-    if times.len().is_multiple_of(2) {
-        times.push(client.get_runtime().read_unix_time());
-    }
-    times.sort_unstable();
-    let floor_ms = compute_floor(times[times.len() / 2]).as_millis() as u64 + 1;
-    query_any_primary(client, partitions.into_iter(), TransactionRequest::RaiseKeyFloor(floor_ms))
-        .await
+    let request = TransactionRequest::RaiseKeyFloor(floor.as_millis() as u64 + 1);
+    query_any_primary(client, partitions, request).await
 }
 
 /// Sends a request that is answered with the status of a replica.
@@ -230,11 +224,12 @@ pub(crate) async fn advance_server_generations(
 }
 
 /// Precedes a restore or a promotion of a source that was at `source_generation`. The outcomes of the source's
-/// later ids are lost, and so are those of this cluster's own.
+/// later ids are lost, and so are those of this cluster's own. Returns the generation at which the partitions must
+/// open, because the servers have only cached it.
 pub(crate) async fn skip_lost_generations(
     client: &Client,
     source_generation: ClientGeneration,
-) -> Result<(), Error> {
+) -> Result<ClientGeneration, Error> {
     let ClientGeneration(own_generation) =
         fetch_client_generation(client, Target::AnyServer).await?;
     let generation = (source_generation.skip_lost_generations(client.get_runtime().draw_random()))
@@ -246,16 +241,34 @@ pub(crate) async fn skip_lost_generations(
     stream::iter(0..client.get_partition_count().await?)
         .map(Ok)
         .try_for_each_concurrent(REQUEST_CONCURRENCY, wait_for_partition)
-        .await
+        .await?;
+    Ok(generation)
 }
 
-/// Follows a restore or a promotion of all partitions. Afterward, new ids and keys have definite outcomes.
-pub(crate) async fn finish_new_lineage(client: &Client) -> Result<(), BackupError> {
-    let partitions = (0..client.get_partition_count().await?).map(PartitionId);
-    let (floors, generations) =
-        tokio::join!(record_key_loss(client, partitions), end_uncertain_generations(client));
+/// Follows the opening of `partitions` by a restore, a promotion or a lossy recovery. Afterward, new ids and keys
+/// have definite outcomes. `source_time` is that of [`fetch_median_time`].
+pub(crate) async fn finish_new_lineage(
+    client: &Client,
+    partitions: &[PartitionId],
+    source_time: Duration,
+) -> Result<(), BackupError> {
+    let (floors, generations) = tokio::join!(
+        expire_earlier_keys(client, partitions.iter().copied(), source_time),
+        end_uncertain_generations(client)
+    );
     generations?;
-    floors
+    floors?;
+    let request = TransactionRequest::Standby(&encode_request(&StandbyRequest::Complete));
+    call_primaries(client, partitions.iter().copied(), request).await
+}
+
+/// Returns what has opened `partition`, unless [`finish_new_lineage`] has followed it.
+pub(crate) async fn fetch_incomplete_opening(
+    client: &Client,
+    partition: PartitionId,
+) -> Result<Option<OpeningCause>, BackupError> {
+    let request = TransactionRequest::Standby(&encode_request(&StandbyRequest::Inspect));
+    Ok(query_primary::<RoleReport>(client, partition, request).await?.incomplete_opening)
 }
 
 /// Returns the output of `future`, or `None` if it takes longer than `timeout`.
@@ -272,7 +285,7 @@ pub(crate) async fn run_with_timeout<T>(
 }
 
 /// Moves clients on to ids whose outcomes are definite, after a recovery or a restore.
-pub(crate) async fn end_uncertain_generations(client: &Client) -> Result<(), Error> {
+async fn end_uncertain_generations(client: &Client) -> Result<(), Error> {
     let ClientGeneration(current) = fetch_client_generation(client, Target::AnyServer).await?;
     let generation = ClientGeneration(current.saturating_add(UNCERTAIN_GENERATION_COUNT));
     client.advance_client_generation(generation).await?;

@@ -14,9 +14,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::{Client, Target};
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{LogPosition, PartitionId};
+use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
-use stampede_protocol::recovery::{ReplicaStatus, RestoreMetadata, RestorePart, RestoreRequest};
+use stampede_protocol::recovery::{
+    ReplicaStatus, RestoreMetadata, RestorePart, RestoreRequest, SEEN_GENERATION_GROUP,
+    encode_record,
+};
+use stampede_protocol::standby::OpeningCause;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_snapshot::Snapshot;
 
@@ -24,8 +29,8 @@ use self::capacity::check_capacity;
 use self::contents::BackupContents;
 use crate::backup::Loaded;
 use crate::cluster::{
-    REQUEST_CONCURRENCY, call_replica, finish_new_lineage, inspect_replica, query_primary,
-    skip_lost_generations,
+    REQUEST_CONCURRENCY, call_replica, fetch_incomplete_opening, finish_new_lineage,
+    inspect_replica, query_primary, skip_lost_generations,
 };
 use crate::versions::{RestoreSource, fetch_median_time, wait_for_next_era};
 use crate::{Backup, BackupError, BackupInfo, ReportProgress};
@@ -68,6 +73,8 @@ struct Inspection {
     /// The stream that has last given a quorum its image.
     stream_id: Option<u64>,
     is_awaiting_restore: bool,
+    /// Whether the command that has restored the partition has not taken its last steps.
+    is_unfinished: bool,
 }
 
 impl Inspection {
@@ -103,12 +110,17 @@ pub async fn restore_backup(
     let (restore_id, ref restored_partitions) =
         close_remaining_partitions(client, backup, &contents, report).await?;
 
-    skip_lost_generations(client, info.client_generation).await?;
-    let unix_time = fetch_median_time(client).await?;
-    wait_for_next_era().await;
+    let source_time =
+        Duration::from_micros(backup.get_timestamp().map_or(0, CommitTimestamp::to_unix_us));
+    let (mut generation, mut unix_time) = Default::default();
+    if restored_partitions.len() < backup_count.into() {
+        generation = skip_lost_generations(client, info.client_generation).await?;
+        unix_time = fetch_median_time(client, source_time).await?;
+        wait_for_next_era().await;
+    }
     let source = Arc::clone(backup);
     let restorations = backup.map_snapshots(&[], move |partition, snapshot| {
-        Ok(encode_image(&snapshot, source.get_position(partition), info, unix_time))
+        Ok(encode_image(&snapshot, source.get_position(partition), info, unix_time, generation))
     });
     let mut row_counts = restorations
         .map_ok(|loaded| async move {
@@ -127,7 +139,8 @@ pub async fn restore_backup(
         (restored_count, total_row_count) = (restored_count + 1, total_row_count + row_count);
         report("restoring", restored_count, backup_count.into());
     }
-    finish_new_lineage(client).await?;
+    let partitions = Vec::from_iter(backup.iterate_partitions());
+    finish_new_lineage(client, &partitions, source_time).await.map_err(create_partial_error)?;
     Ok(total_row_count)
 }
 
@@ -218,6 +231,7 @@ fn find_restore(
         .max();
     let mut filled = inspections.iter().filter(|state| state.row_count > 0).peekable();
     if !has_partial_restore(inspections)
+        && !inspections.iter().any(|state| state.is_unfinished)
         && let Some(complete_id) = last_id.take()
         && (filled.peek().is_some() || own_id == Some(complete_id))
     {
@@ -243,7 +257,9 @@ async fn inspect_partition(
         result.map_err(|source| BackupError::Partition { partition, source })?;
     let is_awaiting_restore =
         query_primary(client, partition, TransactionRequest::IsAwaitingRestore).await?;
-    Ok(Inspection { partition, row_count, stream_id, is_awaiting_restore })
+    let is_unfinished = stream_id.is_some()
+        && fetch_incomplete_opening(client, partition).await? == Some(OpeningCause::Restore);
+    Ok(Inspection { partition, row_count, stream_id, is_awaiting_restore, is_unfinished })
 }
 
 /// Returns the number of rows of `partition`, and the stream that has given a quorum its image.
@@ -271,6 +287,7 @@ fn encode_image(
     cut: LogPosition,
     info: BackupInfo,
     unix_time: Duration,
+    generation: ClientGeneration,
 ) -> Image {
     let source = RestoreSource {
         cluster: info.cluster.id,
@@ -287,7 +304,8 @@ fn encode_image(
             parts.push(part.drain(..record_offset).collect());
         }
     };
-    let (space, metadata_records) = (Space::Metadata, metadata.encode_records(false));
+    let (space, mut metadata_records) = (Space::Metadata, metadata.encode_records(false));
+    metadata_records.push(encode_record(SEEN_GENERATION_GROUP, &generation));
     let groups = Vec::from_iter(metadata_records.iter().map(|(group, _)| *group));
     (snapshot.iterate_records())
         .filter(|record| record.mutation.space != space || !groups.contains(&record.mutation.group))

@@ -38,7 +38,9 @@ fn is_valid_key_metadata(group: &[u8], value: &[u8]) -> bool {
         KEY_FLOOR_GROUP => decode(value).is_ok_and(|floor: KeyFloor| {
             floor.generation.get_final_date() <= MAX_RESTORED_GENERATION.into()
         }),
-        SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
+        SEEN_GENERATION_GROUP => {
+            decode(value).is_ok_and(|seen: u32| seen <= MAX_RESTORED_GENERATION)
+        }
         OLD_CREATION_GROUP | RESTORE_TIME_GROUP | SOURCE_END_GROUP => decode::<u64>(value).is_ok(),
         OLD_IMPORT_GROUP => decode::<ClockPair>(value).is_ok(),
         OLD_HISTORY_GROUP => decode::<OldHistory>(value).is_ok(),

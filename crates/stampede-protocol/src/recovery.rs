@@ -20,6 +20,9 @@ use crate::membership::{Configuration, Member};
 pub const VERSION_CLOCK_GROUP: &[u8] = b"version clock";
 /// The group of the metadata record in which a restore stores its Unix time in milliseconds.
 pub const RESTORE_TIME_GROUP: &[u8] = b"restore time";
+/// The group of the metadata record with a client generation, up to which every skip is recorded. A restore and a
+/// promotion write the generation at which the partition continues.
+pub const SEEN_GENERATION_GROUP: &[u8] = b"seen_generation";
 /// The group of the metadata record that bounds the time of the UUID keys that a source of the cluster may have
 /// committed, in Unix milliseconds (R67). A backup and a standby copy it.
 pub const SOURCE_END_GROUP: &[u8] = b"source end";
@@ -61,7 +64,8 @@ impl RestoreMetadata {
     }
 }
 
-fn encode_record(group: &'static [u8], value: &impl Serialize) -> (&'static [u8], Vec<u8>) {
+/// Returns `group` and the encoding of `value`.
+pub fn encode_record(group: &'static [u8], value: &impl Serialize) -> (&'static [u8], Vec<u8>) {
     let mut bytes = Vec::new();
     encode(&mut bytes, value);
     (group, bytes)

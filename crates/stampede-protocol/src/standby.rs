@@ -35,7 +35,8 @@ pub enum StandbyRequest<'a> {
     Settle(CommitTimestamp),
     /// Makes a settled partition serve, as after a restore.
     Open(Opening),
-    /// Records that all partitions are open, and have raised their key floors.
+    /// Records that all partitions of a promotion, a restore or a lossy recovery are open, and have raised their
+    /// key floors.
     Complete,
     /// Makes a serving partition refuse all transactions, or ends that. A claimed fence refuses both.
     SetFenced(bool),
@@ -126,6 +127,9 @@ pub struct Opening {
     pub metadata: RestoreMetadata,
     /// Whether the cut holds everything up to the fence of the source, so that no feed is suspended.
     pub is_lossless: bool,
+    /// A generation above those of the source's ids, or 0 in release 0.2.0.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub client_generation: ClientGeneration,
 }
 
 /// The answer to a [`StandbyRequest`].
@@ -151,6 +155,18 @@ pub struct RoleReport {
     /// The [`Self::successor`] of a standby's source, as far as it is applied.
     #[serde(deserialize_with = "read_trailing_field")]
     pub source_successor: Option<ClusterId>,
+    /// What has opened the partition, until [`StandbyRequest::Complete`]. It needs [`ClusterVersion::SECOND`].
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub incomplete_opening: Option<OpeningCause>,
+}
+
+/// Why a partition has continued without some earlier commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpeningCause {
+    /// A restore or a promotion.
+    Restore,
+    /// A lossy recovery.
+    Recovery,
 }
 
 /// The replicated role of a partition.

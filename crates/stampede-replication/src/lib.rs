@@ -63,6 +63,7 @@ pub use self::local_copy::{LocalCopy, RECOVERY_GROUP, RESTORE_GROUP};
 pub use self::primary::{
     Delivery, MembershipError, PrimaryHandle, PrimaryReport, ReplacementReport, ReplacementStage,
 };
+pub use self::recovery_history::get_recovery_time;
 pub use self::replay::ReplicaReplay;
 pub use self::replica::Replica;
 pub use self::restore::{

@@ -3,12 +3,15 @@
 //! Before a recovered copy obeys a higher lineage, it sends the id of its last recovery to a replica of
 //! that lineage. That replica confirms that the recovery is superseded, or else stops the partition.
 
+use std::time::Duration;
+
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, ServerId};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::recovery::{ForcedElection, ForcedQuorum, RecoveryHistory, RecoveryId};
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::routing::Route;
+use stampede_state::PartitionState;
 use stampede_store::Key;
 
 use crate::coverage_marks::Mark;
@@ -19,6 +22,14 @@ use crate::{Context, LocalCopy, Replica};
 /// The first byte of the record's value. The planner decodes every metadata value of the system
 /// partition, and none of its records starts with this byte.
 const RECORD_TAG: u8 = 127;
+
+/// Returns the time that the command of the last forced recovery in `state` has stated.
+pub fn get_recovery_time(state: &PartitionState) -> Option<Duration> {
+    let key = Key { group: RECOVERY_GROUP, sort_key: &[] };
+    let (tag, history): (u8, RecoveryHistory) =
+        decode(state.get_store(Space::Metadata).get(key)?.value).ok()?;
+    (tag == RECORD_TAG).then_some(history.unix_time)
+}
 
 impl LocalCopy {
     /// Returns the history up to the end of the log, because a quorum may hold an uncommitted barrier.

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use stampede_metadata::{
-    AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, LOG_READERS_GROUP, ROLE_GROUP,
+    AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, INCOMPLETE_OPENING_GROUP, LOG_READERS_GROUP,
+    ROLE_GROUP,
 };
 use stampede_protocol::client::SOURCE_CLUSTERS_GROUP;
 use stampede_protocol::error::Error;
@@ -32,7 +33,7 @@ const SOURCE_INTENT_GROUP: &[u8] = b"standby intents";
 /// The source's records of [`LOCAL_GROUPS`]. The sort key of each is its group.
 const SOURCE_METADATA_GROUP: &[u8] = b"standby metadata";
 /// The metadata that describes a cluster and not its data.
-const LOCAL_GROUPS: [&[u8]; 12] = [
+const LOCAL_GROUPS: [&[u8]; 13] = [
     ROLE_GROUP,
     CHUNK_GROUP,
     RECOVERY_GROUP,
@@ -43,6 +44,7 @@ const LOCAL_GROUPS: [&[u8]; 12] = [
     RESTORE_TIME_GROUP,
     AWAITING_RESTORE_GROUP,
     AWAITED_RESTORE_GROUP,
+    INCOMPLETE_OPENING_GROUP,
     LOG_READERS_GROUP,
     SOURCE_ADDRESSES_GROUP,
 ];

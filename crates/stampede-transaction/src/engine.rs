@@ -254,7 +254,7 @@ impl Engine {
                 Ok(())
             }
             TransactionRequest::RaiseKeyFloor(unix_ms) => {
-                keys::raise_floor(context, unix_ms);
+                keys::raise_floor(context, unix_ms)?;
                 context.finish_dated_entry();
                 let has_rows = context.primary.get_state().has_user_rows();
                 bulk_requests::hold_value(context, caller, has_rows);
@@ -262,7 +262,7 @@ impl Engine {
             }
             TransactionRequest::RecordSource => keys::record_source(context, caller),
             TransactionRequest::RetireSource(unix_ms) => {
-                let has_changed = keys::retire_source(context, unix_ms);
+                let has_changed = keys::retire_source(context, unix_ms)?;
                 context.finish_dated_entry();
                 bulk_requests::hold_value(context, caller, has_changed);
                 Ok(())

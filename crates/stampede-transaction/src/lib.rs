@@ -26,6 +26,7 @@ mod job;
 mod keys;
 mod log_readers;
 mod messenger;
+mod opening;
 mod outcomes;
 mod participant;
 mod pool;

@@ -6,14 +6,14 @@ mod fragments;
 
 use serde::Deserialize;
 use stampede_feed::iterate_current_cursors;
-use stampede_metadata::{ROLE_GROUP, read_metadata, to_key};
+use stampede_metadata::{ROLE_GROUP, SEEN_GENERATION_GROUP, read_metadata, to_key};
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode, read_trailing_field};
 use stampede_protocol::id::{ClusterId, LogIndex};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 use stampede_protocol::mutation::{Mutation, Space};
-use stampede_protocol::recovery::RestoreMetadata;
+use stampede_protocol::recovery::{RestoreMetadata, encode_record};
 use stampede_protocol::standby::{
     Claim, Opening, PassiveRole, Promotion, Role, RoleReport, SOURCE_ADDRESSES_GROUP,
     STANDBY_REFUSAL_MESSAGE, Stage, StandbyPhase, StandbyRequest, StandbyState,
@@ -29,6 +29,7 @@ use crate::admission::check_standby_growth;
 use crate::bulk_requests::{check_capacity, hold_value};
 use crate::caller::Caller;
 use crate::context::Context;
+use crate::opening::{complete_opening, find_incomplete_opening};
 use crate::service::Timer;
 
 /// Exceeds the length of a connection string with 1,000 host names.
@@ -128,6 +129,9 @@ fn run_request(
         context.service.role_change = Some(Box::new(change));
         return Ok(());
     }
+    if matches!(request, StandbyRequest::Complete) {
+        complete_opening(context);
+    }
     let mut entry = ImportEntry::new(context.primary.get_next_index());
     let record = apply_request(context, old_record.clone(), request, &mut entry)?;
     let has_work = entry.is_incomplete();
@@ -161,6 +165,7 @@ fn run_request(
         successor,
         source_addresses: addresses.map(|record| String::from_utf8_lossy(record.value).into()),
         source_successor: source_role.and_then(|record| record.successor),
+        incomplete_opening: find_incomplete_opening(context),
     };
     hold_value(context, caller, report);
     Ok(())
@@ -322,7 +327,7 @@ fn is_empty(context: &Context) -> bool {
 fn prepare_opening(
     state: &PartitionState,
     standby: &StandbyState,
-    &Opening { first_index, ref metadata, is_lossless }: &Opening,
+    &Opening { first_index, ref metadata, is_lossless, client_generation }: &Opening,
 ) -> Result<RoleChange, Error> {
     let cut = (standby.applied_cut.filter(|_| standby.phase == StandbyPhase::Settled))
         .ok_or_else(|| create_invalid_error("the standby partition is not settled"))?;
@@ -338,6 +343,10 @@ fn prepare_opening(
         Promotion { source: standby.claim.source, cut, is_lossless, is_complete: false };
     put_metadata(to_key(ROLE_GROUP), &encode_role(&Role::Promoted(promotion)));
     for (group, value) in metadata.encode_records(is_lossless) {
+        put_metadata(to_key(group), &value);
+    }
+    if client_generation > standby.client_generation {
+        let (group, value) = encode_record(SEEN_GENERATION_GROUP, &client_generation);
         put_metadata(to_key(group), &value);
     }
     if is_lossless {

@@ -17,13 +17,14 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClientGeneration, ClusterId, PartitionId, ServerId};
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
 use stampede_protocol::routing::{Route, ServerInfo};
+use stampede_protocol::standby::OpeningCause;
 use tokio::time::Instant;
 
 use self::discovery::{ReachableServers, share_addresses};
 pub use self::plan::{ConflictingCopy, Continuation, PartitionPlan, Remedy, plan_partition};
 use crate::cluster::{
-    REQUEST_CONCURRENCY, advance_server_generations, call_replica, end_uncertain_generations,
-    inspect_replica, wait_until,
+    REQUEST_CONCURRENCY, advance_server_generations, call_replica, fetch_incomplete_opening,
+    finish_new_lineage, inspect_replica, wait_until,
 };
 use crate::error::create_unavailable_error;
 use crate::versions::{compute_lossy_recovery_delay, fetch_median_time, wait_for_next_era};
@@ -32,6 +33,7 @@ use crate::{BackupError, ReportProgress};
 /// The number of partitions that are inspected at once.
 const INSPECTION_BATCH_SIZE: usize = 128;
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The state of a cluster, as far as its reachable servers know it.
@@ -56,6 +58,11 @@ impl RecoveryPlan {
     /// Fails if their addresses, or those of `options`, now lead to another cluster.
     pub async fn prepare_recovery(&self, options: ClientOptions) -> Result<Client, Error> {
         share_addresses(&options, self.cluster_id, &self.reachable_servers).await?;
+        self.connect_to_cluster(options).await
+    }
+
+    /// Returns a client of the inspected cluster. Fails if the addresses of `options` now lead to another.
+    pub async fn connect_to_cluster(&self, options: ClientOptions) -> Result<Client, Error> {
         let client = Client::new(options)?;
         client.pin_cluster();
         // A client may not become ready without a planner.
@@ -188,7 +195,8 @@ pub async fn force_recovery(
     if is_lossy {
         skip_lost_generations(client).await?;
     }
-    let unix_time = wait_for_version_clocks(plans, fetch_median_time(client).await?).await;
+    let unix_time =
+        wait_for_version_clocks(plans, fetch_median_time(client, Duration::ZERO).await?).await;
     // The system partition has no feed positions.
     if is_lossy && plans.iter().any(|plan| plan.partition != PartitionId::SYSTEM) {
         wait_for_next_era().await;
@@ -208,18 +216,44 @@ pub async fn force_recovery(
         report("recovering", finished_count, plans.len() as u64);
     }
     if is_lossy {
-        // Without the planner, the uncertain generations end by themselves once it is back.
-        end_uncertain_generations(client).await.ok();
-        // Without this, each partition keeps the floor that its primary's clock has set.
+        // The floors are already safe. Without the planner this fails, and `finish_recovery` repeats it.
         let recovered = Vec::from_iter(
             plans
                 .iter()
                 .filter(|plan| plan.continuation.is_some() && plan.partition != PartitionId::SYSTEM)
                 .map(|plan| plan.partition),
         );
-        crate::record_key_loss(client, recovered.into_iter()).await.ok();
+        finish_new_lineage(client, &recovered, Duration::ZERO).await.ok();
     }
     Ok(outcome)
+}
+
+/// Takes the last steps of each earlier lossy recovery that was interrupted. Every partition must have a primary,
+/// or be about to elect one. Returns the number of partitions that needed them.
+pub async fn finish_recovery(client: &Client) -> Result<usize, BackupError> {
+    let fetch_cause = |partition| async move {
+        let deadline = Instant::now() + ELECTION_TIMEOUT;
+        loop {
+            match fetch_incomplete_opening(client, partition).await {
+                // The answer waits for the second copy of a recovered log.
+                Err(BackupError::Partition { source, .. })
+                    if source.code.is_retryable() && Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                result => return result.map(|cause| (partition, cause)),
+            }
+        }
+    };
+    let calls =
+        stream::iter((0..client.get_partition_count().await?).map(PartitionId)).map(fetch_cause);
+    let causes: Vec<_> = calls.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
+    let recovered = causes.into_iter().filter(|&(_, cause)| cause == Some(OpeningCause::Recovery));
+    let partitions = Vec::from_iter(recovered.map(|(partition, _)| partition));
+    if !partitions.is_empty() {
+        finish_new_lineage(client, &partitions, Duration::ZERO).await?;
+    }
+    Ok(partitions.len())
 }
 
 /// Moves the reachable servers past every client generation that the lost copies may have seen. The

@@ -282,7 +282,7 @@ async fn call_partition(
     Ok(send_request(bytes).await?)
 }
 
-fn encode_request(request: &StandbyRequest) -> Vec<u8> {
+pub(crate) fn encode_request(request: &StandbyRequest) -> Vec<u8> {
     let mut bytes = Vec::new();
     encode(&mut bytes, request);
     bytes

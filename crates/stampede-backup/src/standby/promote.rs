@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use stampede_client::Client;
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{ClientGeneration, PartitionId};
 use stampede_protocol::standby::{Opening, Promotion, Role, RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 
@@ -32,9 +32,15 @@ pub async fn promote_standby(
             call_partitions(client, &request),
             skip_lost_generations(client, generation)
         );
-        skipped?;
-        roles =
-            open_partitions(client, settled?, cut, fence.is_some_and(|fence| fence <= cut)).await?;
+        let generation = skipped?;
+        roles = open_partitions(
+            client,
+            settled?,
+            cut,
+            generation,
+            fence.is_some_and(|fence| fence <= cut),
+        )
+        .await?;
     }
     let has_all = |condition: fn(&Promotion) -> bool| {
         (roles.iterate_roles())
@@ -42,8 +48,8 @@ pub async fn promote_standby(
     };
     let is_lossless = has_all(|promotion| promotion.is_lossless);
     if !has_all(|promotion| promotion.is_complete) {
-        finish_new_lineage(client).await?;
-        call_partitions(client, &StandbyRequest::Complete).await?;
+        let partitions = Vec::from_iter((0..roles.0.len() as u16).map(PartitionId));
+        finish_new_lineage(client, &partitions, Duration::from_micros(cut.to_unix_us())).await?;
     }
     Ok(Promotion { source, cut, is_lossless, is_complete: true })
 }
@@ -53,21 +59,26 @@ async fn open_partitions(
     client: &Client,
     roles: ClusterRoles,
     cut: CommitTimestamp,
+    client_generation: ClientGeneration,
     is_lossless: bool,
 ) -> Result<ClusterRoles, StandbyError> {
+    let source_time = Duration::from_micros(cut.to_unix_us());
+    let unix_time = fetch_median_time(client, source_time).await?;
     // A restore waits for this long. No other command continues this cut, so the wait can lie in the past.
-    let unix_time = fetch_median_time(client).await?.saturating_sub(DATA_LOSS_INTERVAL);
+    let version_time = unix_time.saturating_sub(DATA_LOSS_INTERVAL);
     let open_partition = |(report, partition): (RoleReport, u16)| async move {
         let Role::Standby(state) = report.role else { return Ok(report) };
         let source = RestoreSource {
             cluster: state.claim.source,
             last_index: state.max_source_index + 1,
-            unix_time: Duration::from_micros(cut.to_unix_us()),
+            unix_time: source_time,
             metadata: report.source_metadata,
         };
         let rng = &mut SmallRng::seed_from_u64(client.get_runtime().draw_random());
-        let (first_index, metadata) = source.plan_continuation(unix_time, rng);
-        let request = StandbyRequest::Open(Opening { first_index, metadata, is_lossless });
+        let (first_index, mut metadata) = source.plan_continuation(version_time, rng);
+        metadata.unix_ms = unix_time.as_millis() as u64;
+        let request =
+            StandbyRequest::Open(Opening { first_index, metadata, is_lossless, client_generation });
         call_partition(client, PartitionId(partition), &request).await
     };
     collect_reports(roles.0.into_iter().zip(0..).map(open_partition).collect()).await

@@ -1,26 +1,70 @@
-//! The time that orders restores and recoveries. No single wrong clock changes it.
+//! The time that orders restores and recoveries, and dates their key floors. No single wrong clock changes it.
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use stampede_client::{Client, Target};
 use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW;
 
 use crate::cluster::{inspect_replica, run_with_timeout};
 
 const MAX_SERVER_COUNT: usize = 64;
+/// The timeout starts with this number of clocks, which outvote a wrong one.
+const MIN_CLOCK_COUNT: usize = 3;
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Returns the median of the clocks of this process and of the servers that answer.
-pub(crate) async fn fetch_median_time(client: &Client) -> Result<Duration, Error> {
+/// Returns the median of the clocks of this process and of the servers that answer. `source_time` is a commit time of
+/// the cluster that is being continued, or zero.
+pub(crate) async fn fetch_median_time(
+    client: &Client,
+    source_time: Duration,
+) -> Result<Duration, Error> {
     let servers = client.get_routing().await?.servers.into_keys().take(MAX_SERVER_COUNT);
-    let mut times = vec![client.get_runtime().read_unix_time()];
-    let inspections = servers.map(|server| async move {
-        let inspection = inspect_replica(client, Target::Replica(server, PartitionId::SYSTEM));
-        run_with_timeout(client, INSPECTION_TIMEOUT, inspection).await?.ok()?.unix_time
-    });
-    times.extend(join_all(inspections).await.into_iter().flatten());
+    let runtime = client.get_runtime();
+    let inspections = FuturesUnordered::from_iter(servers.map(|server| async move {
+        let status = inspect_replica(client, Target::Replica(server, PartitionId::SYSTEM)).await;
+        Some((status.ok()?.unix_time?, runtime.read_clock()))
+    }));
+    let mut answers = inspections.filter_map(std::future::ready);
+    let mut samples = vec![(runtime.read_unix_time(), runtime.read_clock())];
+    samples.extend(answers.by_ref().take(MIN_CLOCK_COUNT - 1).collect::<Vec<_>>().await);
+    let add_sample = |sample| {
+        samples.push(sample);
+        std::future::ready(())
+    };
+    run_with_timeout(client, INSPECTION_TIMEOUT, answers.for_each(add_sample)).await;
+    let now = runtime.read_clock();
+    let times =
+        samples.into_iter().map(|(unix_time, receive_time)| unix_time + (now - receive_time));
+    Ok(select_median_time(times.collect(), source_time))
+}
+
+/// A clock before `source_time` is wrong, however many agree with it. If all are, `source_time` is wrong instead.
+fn select_median_time(mut times: Vec<Duration>, source_time: Duration) -> Duration {
     times.sort_unstable();
-    Ok(times[times.len() / 2])
+    let is_plausible = |&time: &Duration| time + MAX_KEY_CLOCK_SKEW >= source_time;
+    let times = &times[times.iter().position(is_plausible).unwrap_or(0)..];
+    times[times.len() / 2]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clocks_before_the_source_do_not_count_unless_all_are() {
+        let select_seconds = |times: [u64; 4], source_time| {
+            select_median_time(
+                times.map(Duration::from_secs).into(),
+                Duration::from_secs(source_time),
+            )
+            .as_secs()
+        };
+        assert_eq!(select_seconds([100, 10, 10, 10], 90), 100);
+        assert_eq!(select_seconds([900, 100, 100, 100], 90), 100);
+        assert_eq!(select_seconds([900, 100, 100, 100], 1000), 100);
+    }
 }

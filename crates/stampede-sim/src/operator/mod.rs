@@ -25,11 +25,12 @@ pub use self::restore::RestoreStream;
 pub use self::standby::{
     StandbyDriver, start_checked_promotion, start_pair_command, start_promotion, start_switchover,
 };
+use crate::client::WALL_CLOCK_ORIGIN_US;
 use crate::{LIVENESS_TIMEOUT, Simulation, Ticket};
 
 /// The index of the client that sends the operator's requests.
 pub const CLIENT_INDEX: usize = 0;
-const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+const START_UNIX_TIME: Duration = Duration::from_micros(WALL_CLOCK_ORIGIN_US);
 
 pub(crate) fn start_call(
     simulation: &mut Simulation,

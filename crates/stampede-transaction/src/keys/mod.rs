@@ -21,6 +21,7 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_keys;
 use stampede_protocol::recovery::{RESTORE_TIME_GROUP, SOURCE_END_GROUP, UNKNOWN_SOURCE_END_MS};
 use stampede_protocol::{RowRef, quote_bytes};
+use stampede_replication::RECOVERY_GROUP;
 use stampede_state::PackedKey;
 use stampede_store::Key;
 
@@ -30,6 +31,7 @@ use crate::bulk_requests::hold_value;
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::expiry::{log_clock, watch_expiry};
+use crate::opening::{get_record_version, read_opening_time_ms};
 
 /// That record is renewed after this many generations, so that their regular advance is no skip.
 const SEEN_GENERATION_INTERVAL: u32 = 1 << 14;
@@ -300,6 +302,11 @@ pub(crate) fn record_generation_skip(context: &mut Context) {
             // This generation was skipped, so the floor separates the two lineages.
             let skipped_generation = current.0 - SEEN_GENERATION_INTERVAL;
             context.service.key_floor.generation.raise_date(skipped_generation.into());
+            // The same command may have recovered this partition from trusted disks.
+            let get_version = |group| get_record_version(context.primary.get_state(), group);
+            if get_version(RECOVERY_GROUP) > get_version(KEY_FLOOR_GROUP) {
+                raise_floor_to_opening(context);
+            }
             record_earlier_loss(context);
         }
         context.primary.finish_entry();
@@ -309,7 +316,14 @@ pub(crate) fn record_generation_skip(context: &mut Context) {
 /// Adds to the open entry that the partition was restored or has lost commits before `generation`.
 pub(crate) fn record_new_lineage(context: &mut Context, generation: ClientGeneration) {
     context.service.key_floor.generation.raise_date(generation.0.into());
+    raise_floor_to_opening(context);
     record_loss(context);
+}
+
+fn raise_floor_to_opening(context: &mut Context) {
+    if let Some(opening_ms) = read_opening_time_ms(context.primary.get_state()) {
+        context.service.key_floor.uuid.raise_date(opening_ms.saturating_add(MAX_CLOCK_SKEW_MS + 1));
+    }
 }
 
 /// Adds to the open entry that any UUID or undated key so far may have an outcome that is missing here.
@@ -324,13 +338,28 @@ pub(crate) fn record_earlier_loss(context: &mut Context) {
 }
 
 /// Like [`record_loss`], for a command that has `unix_ms` from the clocks of several servers.
-pub(crate) fn raise_floor(context: &mut Context, unix_ms: u64) {
+pub(crate) fn raise_floor(context: &mut Context, unix_ms: u64) -> Result<(), Error> {
     record_generation_skip(context);
-    let (max_ms, floor) =
-        (get_unix_ms(context) + DEFAULT_RETENTION_MS, &mut context.service.key_floor);
-    floor.uuid.raise_date(unix_ms.min(max_ms));
+    check_stated_time(context, unix_ms)?;
+    let floor = &mut context.service.key_floor;
+    floor.uuid.raise_date(unix_ms);
     floor.provisional_unix_ms = 0;
     raise_clock_floors(context, 0);
+    Ok(())
+}
+
+/// Refuses a time of a command that is over a day ahead. No floor falls again, and a lower one would be unsafe.
+fn check_stated_time(context: &Context, unix_ms: u64) -> Result<(), Error> {
+    let known_ms = get_unix_ms(context).max(context.service.key_floor.uuid.get_date());
+    let lead_ms = unix_ms.saturating_sub(known_ms);
+    if lead_ms <= DEFAULT_RETENTION_MS {
+        return Ok(());
+    }
+    let message = format!(
+        "the time of the command is {} s ahead of the primary's clock; correct the clocks, and repeat it",
+        lead_ms / 1000
+    );
+    Err(Error::new(ErrorCode::InvalidRequest, message))
 }
 
 /// Returns a Unix time above that of each UUID that a source of the cluster may have committed (R67).
@@ -351,16 +380,16 @@ pub(crate) fn record_source(context: &mut Context, caller: Caller) -> Result<(),
 }
 
 /// Adds to the open entry that no source has committed since `unix_ms`. Returns whether that is new.
-pub(crate) fn retire_source(context: &mut Context, unix_ms: u64) -> bool {
+pub(crate) fn retire_source(context: &mut Context, unix_ms: u64) -> Result<bool, Error> {
     if read_source_end_ms(context) != UNKNOWN_SOURCE_END_MS {
-        return false;
+        return Ok(false);
     }
+    check_stated_time(context, unix_ms)?;
     // The source may be of release 0.1.
-    let end_ms =
-        unix_ms.min(get_unix_ms(context) + DEFAULT_RETENTION_MS) + OLD_MAX_CLOCK_SKEW_MS + 1;
+    let end_ms = unix_ms.saturating_add(OLD_MAX_CLOCK_SKEW_MS + 1);
     write_metadata(&mut context.primary, SOURCE_END_GROUP, &end_ms);
     raise_clock_floors(context, 0);
-    true
+    Ok(true)
 }
 
 fn raise_clock_floors(context: &mut Context, provisional_unix_ms: u64) {

@@ -36,6 +36,7 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::coverage_marks::Mark;
 use crate::keys::{record_generation_skip, record_new_lineage};
+use crate::opening::{adopt_opening_generation, record_incomplete_opening};
 use crate::service::Timer;
 use crate::service::outcomes::{Outcomes, Sweep};
 
@@ -159,6 +160,9 @@ pub(crate) fn record_outcome(
 
 /// Deletes expired replies, advances the floor, takes a step of the sweep, and sets the timer.
 pub(crate) fn advance_floor(context: &mut Context) {
+    if context.service.outcomes.has_unrecorded_loss() {
+        adopt_opening_generation(context);
+    }
     record_generation_skip(context);
     delete_expired_replies(context);
     let Some(ClientGeneration(generation)) = context.messenger.view.client_generation else {
@@ -166,6 +170,7 @@ pub(crate) fn advance_floor(context: &mut Context) {
     };
     if context.service.outcomes.has_unrecorded_loss() {
         record_new_lineage(context, ClientGeneration(generation));
+        record_incomplete_opening(context);
     }
     let Context { primary, service, messenger, .. } = context;
     let Outcomes { horizon, min_generation, ages, sweep, .. } = &mut service.outcomes;

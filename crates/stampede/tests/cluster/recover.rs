@@ -8,7 +8,7 @@ mod superseded_copies;
 use std::time::Instant;
 
 use serde_json::Value;
-use stampede_backup::recovery::{PartitionPlan, Remedy, plan_recovery};
+use stampede_backup::recovery::{PartitionPlan, Remedy, force_recovery, plan_recovery};
 use stampede_client::{Client, ClientOptions, ErrorCode, PartitionId, Status, StatusQuery, Target};
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::ClientGeneration;
@@ -212,4 +212,39 @@ async fn data_loss_can_be_accepted_while_partitions_await_their_restore() {
     lose_two_copies(&mut cluster, &client).await;
     let output = run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
     assert!(output.contains("Recovered"), "{output}");
+}
+
+/// Asserts that a new client gets a definite status for a request that it has not sent.
+pub async fn assert_new_id_is_aborted(cluster: &TestCluster) {
+    let client = cluster.connect().await;
+    let id = client.prepare(&create_increment("key")).await.unwrap().get_id();
+    let status = client.get_status(StatusQuery::Id(id)).await;
+    assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");
+}
+
+#[tokio::test]
+async fn lossy_recovery_that_is_interrupted_after_its_elections_is_finished_by_a_repetition() {
+    let mut cluster = TestCluster::start().await;
+    cluster.kill_all();
+    for server in &cluster.get_servers()[1..] {
+        std::fs::remove_dir_all(&server.data_dir).unwrap();
+    }
+    (0..3).for_each(|index| cluster.restart_server(index).unwrap());
+    wait_for_plan(&cluster, "accept_data_loss", 0).await;
+    let options = ClientOptions::new(cluster.get_addresses());
+    let plan = plan_recovery(&options, &|_, _, _| ()).await.unwrap();
+    let client = plan.prepare_recovery(options).await.unwrap();
+    let (plans, interruption) = (Vec::from_iter(&plan.partitions), tokio::sync::Notify::new());
+    let report = |_, count, total_count| {
+        if count == total_count {
+            interruption.notify_one();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = interruption.notified() => {}
+        result = force_recovery(&client, &plans, &report) => panic!("the recovery ended with {result:?}"),
+    }
+    run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
+    assert_new_id_is_aborted(&cluster).await;
 }

@@ -2,6 +2,7 @@
 
 mod captures;
 mod fences;
+mod floors;
 mod outages;
 
 use std::collections::BTreeSet;

@@ -514,3 +514,32 @@ fn key_that_fails_just_after_init_is_aborted() {
         assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");
     }
 }
+
+#[test]
+fn lossy_recovery_dates_its_floor_by_the_command_and_not_by_the_survivor() {
+    let mut simulation = create_cluster(Options::new(1, 4));
+    let [survivor, lost_servers @ ..] = simulation.get_members(HOME);
+    simulation.kill_server(survivor);
+    let lost_keys = settle_new_keys(&mut simulation, create_uuid_key);
+    lost_servers.iter().for_each(|&server| simulation.kill_server(server));
+    let mut servers = simulation.list_servers();
+    servers.retain(|server| !lost_servers.contains(server));
+    servers.iter().for_each(|&server| simulation.set_wall_clock_offset(server, -HOUR_US));
+    simulation.restart_server(survivor);
+    simulation.run_for(2 * SECOND);
+    recover_partition(&mut simulation, HOME, &servers, Remedy::AcceptDataLoss);
+    servers.iter().for_each(|&server| simulation.set_wall_clock_offset(server, 0));
+    simulation.run_for(2 * SECOND);
+    lost_keys.iter().for_each(|key| assert_expired(&mut simulation, key));
+    settle_new_keys(&mut simulation, create_uuid_key);
+}
+
+#[test]
+fn primary_whose_clock_is_days_behind_refuses_a_floor_instead_of_lowering_it() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let floor_ms = simulation.get_wall_clock_us() / 1000 + 48 * HOUR.as_millis() as u64;
+    let request = RequestBody::Transaction(TransactionRequest::RaiseKeyFloor(floor_ms));
+    let result = simulation.call(Target::Primary(HOME), &request);
+    assert_eq!(result.map(drop).map_err(|error| error.code), Err(ErrorCode::InvalidRequest));
+    settle_new_keys(&mut simulation, create_uuid_key);
+}

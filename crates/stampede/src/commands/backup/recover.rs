@@ -4,12 +4,13 @@ mod superseded_copies;
 
 use std::io::{self, IsTerminal};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
 use stampede_backup::record_key_loss;
 use stampede_backup::recovery::{
-    PartitionPlan, RecoveryOutcome, RecoveryPlan, Remedy, force_recovery, plan_recovery,
+    PartitionPlan, RecoveryOutcome, RecoveryPlan, Remedy, finish_recovery, force_recovery,
+    plan_recovery,
 };
 use stampede_client::ClientOptions;
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -89,7 +90,7 @@ async fn run_pass(
             );
             confirm_plan(&options, &plan, forced.len()).await?;
         }
-        let client = plan.prepare_recovery(options).await?;
+        let client = plan.prepare_recovery(options.clone()).await?;
         if forced.iter().any(|partition| partition.remedy == Remedy::AcceptDataLoss) {
             // A lost decision aborts the intent of its idempotency key, in whichever partition.
             record_key_loss(&client, plan.iterate_intact_partitions()).await?;
@@ -137,6 +138,14 @@ async fn run_pass(
     let blocked_count =
         remaining.iter().filter(|partition| partition.remedy != Remedy::Wait).count();
     ensure!(!is_acting || blocked_count == 0, "{blocked_count} partitions are still unavailable");
+    if is_acting && arguments.accept_data_loss {
+        let context = "cannot take the last steps of the recovery; run recover again";
+        let client = plan.connect_to_cluster(options).await.context(context)?;
+        let finished_count = finish_recovery(&client).await.context(context)?;
+        if finished_count > 0 {
+            eprintln!("Finished the interrupted recovery of {finished_count} partitions.");
+        }
+    }
     Ok(true)
 }
 

@@ -10,16 +10,17 @@ use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::LogPosition;
 use stampede_protocol::recovery::{ReplicaRequest, RestorePart, RestoreRequest};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 use tokio::task::block_in_place;
 
 use super::{
     export_lines, get_path, increment_and_read_version, start_wide_cluster, start_wide_source,
 };
 use crate::harness::{
-    EXECUTABLE, TEST_TIMEOUT, TestCluster, create_increment, read_counter, run_on_cluster,
-    run_to_exit,
+    EXECUTABLE, TEST_TIMEOUT, TestCluster, assert_command_fails, create_increment, read_counter,
+    run_on_cluster, run_to_exit,
 };
-use crate::recover::wait_for_plan;
+use crate::recover::{assert_new_id_is_aborted, wait_for_plan};
 
 /// Returns a backup of `source`, and an empty cluster with a client.
 async fn prepare_restore(source: TestCluster) -> (Arc<Backup>, TestCluster, Client) {
@@ -155,4 +156,32 @@ async fn restore_continues_above_an_earlier_restore_that_was_recovered() {
         versions.push(increment_and_read_version(&target.connect().await, "lamp").await);
     }
     assert!(versions.is_sorted_by(|earlier, later| earlier < later), "versions {versions:?}");
+}
+
+#[tokio::test]
+async fn restore_that_is_interrupted_after_its_last_partition_is_finished_by_a_repetition() {
+    let (directory, source) = (tempfile::tempdir().unwrap(), TestCluster::start().await);
+    let path = get_path(directory.path(), "shop.backup");
+    source.connect().await.execute(&create_increment("key")).await.unwrap();
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    drop(source);
+    let backup = Backup::open(std::fs::File::open(&path).unwrap(), &|_, _, _| ()).unwrap();
+    let (target, interruption) = (TestCluster::start().await, Notify::new());
+    let client = target.connect().await;
+    let report = |stage, count, total_count| {
+        if stage == "restoring" && count == total_count {
+            interruption.notify_one();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = interruption.notified() => {}
+        result = restore_backup(&client, &backup, &report) => panic!("the restore ended with {result:?}"),
+    }
+    client.execute(&create_increment("key")).await.unwrap();
+    run_on_cluster(&target, &["restore", "--input", &path]).await;
+    assert_eq!(read_counter(&client, "key").await, Ok(2));
+    assert_new_id_is_aborted(&target).await;
+    let arguments = ["restore", "--input", &path, "--cluster", &target.get_addresses().join(",")];
+    assert_command_fails(&arguments, "already been restored").await;
 }

@@ -1,0 +1,63 @@
+//! The floors of a promoted partition follow from the entry that opens it (R33).
+
+use super::*;
+
+#[test]
+fn lost_ids_are_expired_although_all_servers_restart_before_the_partitions_open() {
+    // Each cluster starts at a random generation, so both orders occur.
+    for (source_seed, standby_seed) in [(1, 2), (2, 1), (3, 4), (4, 3)] {
+        let [source, standby] =
+            [source_seed, standby_seed].map(|seed| create_cluster(Options::new(seed, 3)));
+        let mut pair = ClusterPair::from_clusters(source, standby);
+        pair.kill_process();
+        let commit = pair.source.execute(1, &create_transfer(&pair.source)).unwrap();
+        let standby = &mut pair.standby;
+        let open_count = intercept(standby, Verdict::Drop, |message| {
+            matches!(get_standby_request(message), Some(StandbyRequest::Open(_)))
+        });
+        let ticket = start_promotion(standby);
+        wait_for_count(standby, &open_count, 1);
+        standby.list_servers().into_iter().for_each(|server| standby.restart_server(server));
+        // No server learns the generation from the planner again.
+        intercept(standby, Verdict::Drop, |message| message.partition == PartitionId::SYSTEM);
+        standby.run_for(to_millis(2000));
+        standby.clear_filter();
+        // The command may have needed the planner for its last step.
+        _ = standby.wait_for_client_call(ticket);
+        let ticket = start_promotion(standby);
+        standby.wait_for_client_call(ticket).unwrap();
+        let status = standby.query_status(1, &StatusQuery::Id(commit.transaction_id.unwrap()));
+        assert!(matches!(status, Ok(Status::Expired { .. })), "seed {source_seed}: {status:?}");
+    }
+}
+
+#[test]
+fn lost_uuid_never_commits_after_a_promotion_with_slow_clocks_that_ends_at_the_opening() {
+    let mut pair = ClusterPair::new();
+    pair.kill_process();
+    let key = create_uuid_key(&mut pair.source);
+    assert_eq!(execute_deposit(&mut pair.source, &key), Ok(false));
+    pair.run_for(1);
+    let standby = &mut pair.standby;
+    let set_clocks = |simulation: &mut Simulation, offset_us| {
+        for server in simulation.list_servers() {
+            simulation.set_wall_clock_offset(server, offset_us);
+        }
+        simulation.run_for(to_millis(2000));
+    };
+    set_clocks(standby, -3_600_000_000);
+    let floor_count = intercept(standby, Verdict::Drop, |message| {
+        matches!(
+            message.body,
+            Body::Request(Request {
+                body: RequestBody::Transaction(TransactionRequest::RaiseKeyFloor(_)),
+                ..
+            })
+        )
+    });
+    start_promotion(standby);
+    wait_for_count(standby, &floor_count, 1);
+    set_clocks(standby, 0);
+    standby.restart_client(1, 0);
+    assert_eq!(execute_deposit(standby, &key), Err(ErrorCode::KeyExpired));
+}

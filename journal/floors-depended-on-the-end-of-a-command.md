@@ -1,0 +1,31 @@
+# Floors depended on one clock, and on the end of a command
+
+**Found by** model testers of the standby, the disks and suspected faults.
+
+| Symptom | Cause |
+|---|---|
+| After all servers restarted during `promote`, up to 197 of 200 ids that the source had committed were `aborted` | The servers had only cached the skipped client generation, and each primary took its floor from that cache |
+| After a lossy recovery on a survivor whose clock was 90 s behind, 20 of 20 UUID keys committed again | A partition opened with a floor from its primary's clock. The command then sent the median of the primaries, which was that same clock |
+| The same after a restore into servers that were all an hour behind | The median ignored the backup's own time |
+| After an interrupted `recover`, new ids were `expired` for two minutes. An interrupted `restore` could not be repeated | Only a promotion recorded whether its last steps had run |
+
+**Fix.** The three commands now share one logic, and there is no new floor.
+
+- The entry that opens a partition already held the command's time, and now also holds the generation of a restore or promotion. The primary derives both floors from it before it
+  serves (`opening.rs`), so the last steps only end the uncertain generations and cover the command's own duration.
+- That time is the median of the command and all servers, also for an import. A clock before the source's last commit does not count, unless all are.
+- A primary whose clock was over a day behind silently lowered a stated floor. It now refuses it, and so does `retire-source`.
+- The partition keeps a record until the command's last request. A repeated `restore` or `recover --accept-data-loss` finishes whatever has that record.
+
+The simulator's operator had a clock 21 years ahead of its servers, which no floor had read before.
+
+**Tests.** `standby::floors`, `lossy_recovery_dates_its_floor_by_the_command_and_not_by_the_survivor`, `primary_whose_clock_is_days_behind_refuses_a_floor_instead_of_lowering_it`, and the two
+`..._is_finished_by_a_repetition` on real processes.
+
+**Rejected.** If each primary ended its uncertain generations by itself, the next to open would start two higher, and a restore of 4,096 partitions would age all keys by days.
+
+**Cost.** One record and one request for each partition. The record needs cluster version 2, so before `upgrade finalize` a repetition does not take the last steps. A silent server delays each of an import's
+floors by a second.
+
+**Remains.** If most clocks are behind by less than the backup's age, nothing contradicts them but the command's clock. That looks exactly like one clock that is ahead, and following it would let one
+machine refuse all UUIDs for as long as it errs.
