@@ -20,4 +20,4 @@ copy is rebuilt first. Copying from the primary would only move the fault to tha
 before. If any comparison since the start of the copy finds a difference, the primary discards the learner, waits for equal members, and requires a new image.
 `move_does_not_duplicate_a_copy_that_diverges_during_it` failed before.
 
-**What remains.** With only two running copies there is no majority, so a repair duplicates one of them unchecked.
+**What remains.** With only two running copies there is no majority, so a repair duplicates one of them unchecked. The result [has no vote at first](duplicates-outvoted-the-correct-copy.md).

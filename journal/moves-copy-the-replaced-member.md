@@ -41,6 +41,4 @@ If only the primary's link is slow, a backup's image succeeds, the throttle neve
 
 ## A diverged copy can become the primary
 
-We asked whether that needs a fix. No crash, pause, partition, lost or repeated message or damaged disk makes a copy diverge: every simulated run ends by comparing all copies, and
-a disk record that fails its checksum is fetched again. It takes a memory error, a bug, or bytes that change on a link without TLS and pass the TCP checksum.
-Every failover and handover can promote such a copy too, and a comparison before an election would take a pass over the partition. So it remains a limit of the fault model.
+Skipping the comparison let a diverged copy move along and take the role, so moves [compare again](duplicates-outvoted-the-correct-copy.md).

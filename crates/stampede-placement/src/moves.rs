@@ -207,8 +207,11 @@ impl MoveDriver {
                 if progress.last_command != Some(command) || progress.resend_at <= cluster.now {
                     progress.last_command = Some(command);
                     progress.resend_at = cluster.now + RESEND_INTERVAL;
+                    // The comparison before a handover takes time in proportion to the partition's size.
+                    let is_comparing = (partition.get_report(cluster.now))
+                        .is_some_and(|report| report.replacement.is_some());
                     progress.handover_count +=
-                        u32::from(matches!(action, CommandAction::HandOver(_)));
+                        u32::from(matches!(action, CommandAction::HandOver(_)) && !is_comparing);
                     self.send_command(cluster, id, command);
                 }
             }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::frame::read_trailing_field;
 use crate::id::{Epoch, LogIndex};
 use crate::limits::REPLICA_COUNT;
 use crate::membership::Member;
@@ -31,6 +32,11 @@ pub enum ComparisonMessage {
     Cancel(ComparisonId),
     /// The digests of all copies.
     Finish(Box<ComparisonResult>),
+    /// Like [`Self::Digest`], from a duplicate: a copy that came as an image, and that no comparison has
+    /// found equal to both others since (R55). It needs cluster version 2.
+    DuplicateDigest(ComparisonId, Digest),
+    /// A duplicate asks the primary for a comparison. It needs cluster version 2.
+    Request,
 }
 
 /// The digests of the three copies of a partition at one log index.
@@ -42,6 +48,9 @@ pub struct ComparisonResult {
     pub index: LogIndex,
     /// Each member with its digest.
     pub digests: [(Member, Digest); REPLICA_COUNT],
+    /// Whether a duplicate has the digest of exactly one other copy, whose error it may repeat.
+    #[serde(deserialize_with = "read_trailing_field", skip_serializing_if = "std::ops::Not::not")]
+    pub has_duplicate_in_majority: bool,
 }
 
 /// What the digests of a partition show.
@@ -51,7 +60,7 @@ pub enum ComparisonOutcome {
     Equal,
     /// The copy of this member differs from the other two, and is rebuilt from them.
     Diverged(Member),
-    /// No two copies are equal, so none is rebuilt.
+    /// No two independent copies are equal, so none is rebuilt.
     NoMajority,
 }
 
@@ -62,8 +71,10 @@ impl ComparisonResult {
         let mut outliers = self.digests.iter().filter(|(_, digest)| is_unique(*digest));
         match (outliers.next(), outliers.next()) {
             (None, _) => ComparisonOutcome::Equal,
-            (Some(&(member, _)), None) => ComparisonOutcome::Diverged(member),
-            (Some(_), Some(_)) => ComparisonOutcome::NoMajority,
+            (Some(&(member, _)), None) if !self.has_duplicate_in_majority => {
+                ComparisonOutcome::Diverged(member)
+            }
+            (Some(_), _) => ComparisonOutcome::NoMajority,
         }
     }
 }

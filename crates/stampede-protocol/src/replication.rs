@@ -194,7 +194,7 @@ pub struct VoteRequest {
     pub last: LogPosition,
     /// The stage of the election.
     pub kind: ElectionKind,
-    /// Whether the candidate's round trips to all of its peers are delayed.
+    /// Whether the candidate's round trips to all of its peers are delayed, or it suspects a quorum.
     pub is_slow: bool,
 }
 

@@ -4,6 +4,9 @@
 //! reflects exactly that entry, and completes it in paced steps. The primary then sends all three
 //! digests to each member. Nothing is logged, and any change of epoch or members cancels the
 //! comparison.
+//!
+//! An image repeats the errors of its source. So a copy that came as one is a duplicate until a comparison
+//! finds all three equal, and outvotes no other copy meanwhile (R55).
 
 use std::time::Duration;
 
@@ -20,6 +23,7 @@ use stampede_state::PartitionState;
 use crate::Context;
 use crate::coverage_marks::Mark;
 use crate::log::ReplicatedLog;
+use crate::shared::disk::DiskRecord;
 
 /// How often a request for a digest, or a digest, is repeated.
 const RESEND_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,6 +39,10 @@ pub struct Comparator {
     last_result: Option<Box<ComparisonResult>>,
     /// Whether the replica's state differs from those of the other two members.
     is_diverged: bool,
+    /// Whether the replica's state is a duplicate. It is durable, and set only from cluster version 2 on.
+    pub is_duplicate: bool,
+    /// Whether a comparison has finished since the state was loaded or replaced.
+    was_compared: bool,
     /// Whether a move or an operator awaits the running or next comparison, which is then not paced.
     is_awaited: bool,
 }
@@ -47,11 +55,16 @@ struct Comparison {
     is_started: bool,
     /// The digests that are complete. A follower lists only itself.
     digests: Vec<(Member, Option<Digest>)>,
+    /// The members whose digests are those of duplicates.
+    duplicates: Vec<Member>,
     resend_time: Timestamp,
 }
 
 impl Comparison {
-    fn record_digest(&mut self, member: Member, digest: Digest) {
+    fn record_digest(&mut self, member: Member, digest: Digest, is_duplicate: bool) {
+        if is_duplicate && !self.duplicates.contains(&member) {
+            self.duplicates.push(member);
+        }
         for (_, slot) in self.digests.iter_mut().filter(|(other, _)| *other == member) {
             *slot = Some(digest);
         }
@@ -68,6 +81,8 @@ impl Comparator {
             running: None,
             last_result: None,
             is_diverged: false,
+            is_duplicate: false,
+            was_compared: false,
             is_awaited: false,
         }
     }
@@ -86,6 +101,33 @@ impl Comparator {
 
     pub fn is_diverged(&self) -> bool {
         self.is_diverged
+    }
+
+    /// Returns the outcome of the last comparison that the replica took part in.
+    pub fn get_last_outcome(&self) -> Option<ComparisonOutcome> {
+        self.last_result.as_ref().map(|result| result.get_outcome())
+    }
+
+    /// Returns whether the last comparison found different copies, and could rebuild none.
+    pub fn has_no_majority(&self) -> bool {
+        self.get_last_outcome() == Some(ComparisonOutcome::NoMajority)
+    }
+
+    /// Asks `primary` for the first comparison of a duplicate, which cannot vote until then.
+    pub fn request_first_comparison(
+        &self,
+        primary: Member,
+        log: &ReplicatedLog,
+        context: &mut Context<'_>,
+    ) {
+        let configuration = log.get_settled_configuration();
+        if self.is_duplicate
+            && !self.was_compared
+            && self.running.is_none()
+            && configuration.is_some_and(|known| known.has_member(context.turn.member))
+        {
+            self.send_message(primary, ComparisonMessage::Request, context);
+        }
     }
 
     /// Returns whether the comparison `minimum` or a later one has found a difference.
@@ -157,7 +199,9 @@ impl Comparator {
                 self.join_comparison(index, sender, &[context.turn.member], context);
                 self.handle_applied_index(applied_index, state);
             }
-            ComparisonMessage::Start(id, ..) | ComparisonMessage::Digest(id, _)
+            ComparisonMessage::Start(id, ..)
+            | ComparisonMessage::Digest(id, _)
+            | ComparisonMessage::DuplicateDigest(id, _)
                 if running_id != Some(id) =>
             {
                 let result = self.last_result.clone().filter(|result| result.id == id);
@@ -166,7 +210,15 @@ impl Comparator {
                 self.send_message(sender, answer, context);
             }
             ComparisonMessage::Start(.., is_awaited) => self.is_awaited = is_awaited,
-            ComparisonMessage::Digest(_, digest) => self.record_digest(sender, digest, context),
+            ComparisonMessage::Digest(_, digest) => {
+                self.record_digest(sender, digest, false, context)
+            }
+            ComparisonMessage::DuplicateDigest(_, digest) => {
+                self.record_digest(sender, digest, true, context)
+            }
+            ComparisonMessage::Request if running_id.is_none() => {
+                context.shared.comparisons.request_comparison(self.partition);
+            }
             ComparisonMessage::Cancel(id) if running_id == Some(id) => {
                 self.cancel_comparison(state)
             }
@@ -197,7 +249,7 @@ impl Comparator {
         if *byte_budget > 0
             && let Some(digest) = state.advance_digest(byte_budget)
         {
-            self.record_digest(context.turn.member, digest, context);
+            self.record_digest(context.turn.member, digest, self.is_duplicate, context);
         }
         let is_hashing = |running: &Comparison| {
             running.is_started && running.digests.contains(&(context.turn.member, None))
@@ -219,7 +271,7 @@ impl Comparator {
     /// Forgets what concerns the replica's previous state.
     pub fn handle_replaced_state(&mut self) {
         self.running = None;
-        self.is_diverged = false;
+        (self.is_diverged, self.is_duplicate, self.was_compared) = (false, false, false);
     }
 
     /// Returns the id of the running comparison, or else of the next one.
@@ -240,18 +292,39 @@ impl Comparator {
     ) {
         let digests = members.iter().map(|&member| (member, None)).collect();
         let resend_time = context.turn.now + RESEND_INTERVAL;
-        self.running =
-            Some(Box::new(Comparison { index, primary, is_started: false, digests, resend_time }));
+        self.running = Some(Box::new(Comparison {
+            index,
+            primary,
+            is_started: false,
+            digests,
+            duplicates: Vec::new(),
+            resend_time,
+        }));
         context.shared.comparisons.add_active(self.partition);
     }
 
-    fn record_digest(&mut self, member: Member, digest: Digest, context: &mut Context<'_>) {
+    fn record_digest(
+        &mut self,
+        member: Member,
+        digest: Digest,
+        is_duplicate: bool,
+        context: &mut Context<'_>,
+    ) {
         let Some(running) = &mut self.running else { return };
-        running.record_digest(member, digest);
+        running.record_digest(member, digest, is_duplicate);
         let digests =
             running.digests.iter().filter_map(|&(member, digest)| Some((member, digest?)));
         if let Ok(digests) = digests.collect::<Vec<_>>().try_into() {
-            let result = ComparisonResult { id: self.last_id, index: running.index, digests };
+            let mut result = ComparisonResult {
+                id: self.last_id,
+                index: running.index,
+                digests,
+                has_duplicate_in_majority: false,
+            };
+            if let ComparisonOutcome::Diverged(outlier) = result.get_outcome() {
+                result.has_duplicate_in_majority =
+                    running.duplicates.iter().any(|&duplicate| duplicate != outlier);
+            }
             self.report_result(&result, context);
             self.finish_comparison(result, context);
         } else if running.primary != context.turn.member {
@@ -271,7 +344,11 @@ impl Comparator {
                     self.send_message(member, message, context);
                 }
                 Some(digest) if primary != context.turn.member => {
-                    let message = ComparisonMessage::Digest(self.last_id, digest);
+                    let message = if self.is_duplicate {
+                        ComparisonMessage::DuplicateDigest(self.last_id, digest)
+                    } else {
+                        ComparisonMessage::Digest(self.last_id, digest)
+                    };
                     self.send_message(primary, message, context);
                 }
                 _ => {}
@@ -291,7 +368,7 @@ impl Comparator {
             }
             ComparisonOutcome::NoMajority => {
                 context.record_mark(Mark::CopiesDiverged);
-                tracing::error!(%partition, index, "all three copies differ, so none is rebuilt");
+                tracing::error!(%partition, index, "the copies differ without a majority, so none is rebuilt");
             }
         }
         for (member, _) in result.digests {
@@ -301,14 +378,20 @@ impl Comparator {
         }
     }
 
-    fn finish_comparison(&mut self, result: ComparisonResult, context: &Context<'_>) {
-        (self.running, self.is_awaited) = (None, false);
+    fn finish_comparison(&mut self, result: ComparisonResult, context: &mut Context<'_>) {
+        (self.running, self.is_awaited, self.was_compared) = (None, false, true);
         self.is_diverged |=
             result.get_outcome() == ComparisonOutcome::Diverged(context.turn.member);
         if result.get_outcome() != ComparisonOutcome::Equal {
             self.last_unequal_id = Some(result.id);
+        } else if std::mem::take(&mut self.is_duplicate) {
+            context.shared.disk.write_record(self.partition, &DiskRecord::Duplicate(false));
         }
+        let had_no_majority = self.has_no_majority();
         self.last_result = Some(Box::new(result));
+        if self.has_no_majority() != had_no_majority {
+            context.shared.changed_routes.push(self.partition);
+        }
     }
 
     fn send_message(&self, member: Member, message: ComparisonMessage, context: &mut Context<'_>) {

@@ -105,6 +105,9 @@ impl Consensus {
         copy.log.observe_members(context.peers);
         copy.log.release_spare_capacity();
         copy.state.release_memory(copy.log.get_stable_index());
+        if let Some(primary) = self.get_live_primary(context.get_view()) {
+            copy.comparator.request_first_comparison(primary, &copy.log, context);
+        }
         if self.get_primary().is_some() {
             self.check_quorum(copy, context);
         } else if self.get_live_primary(context.get_view()).is_some() {
@@ -522,16 +525,24 @@ impl Consensus {
         copy: &LocalCopy,
         context: &mut Context<'_>,
     ) {
-        candidate.is_slow = self.is_slow_candidate(context.get_view());
+        candidate.is_slow = self.is_slow_candidate(copy, context.get_view());
         candidate.send_vote_requests(copy.get_partition(), context);
         self.become_candidate(candidate);
     }
 
-    /// Returns whether this replica counts as slow in the order of candidates.
-    fn is_slow_candidate(&self, view: View<'_>) -> bool {
+    /// Returns whether this replica counts as slow in the order of candidates. One that suspects a quorum
+    /// does, or the others would yield to a campaign that cannot win.
+    fn is_slow_candidate(&self, copy: &LocalCopy, view: View<'_>) -> bool {
+        let is_responsive = |member: Member| !view.peers.is_suspected(member.server);
         match &self.role {
             Role::Candidate(running) if running.kind == ElectionKind::PreVote => running.is_slow,
-            _ => view.peers.is_worker_slow(view.turn.now),
+            _ => {
+                view.peers.is_worker_slow(view.turn.now)
+                    || copy
+                        .log
+                        .get_configuration()
+                        .is_some_and(|known| !known.has_quorum(is_responsive))
+            }
         }
     }
 
@@ -634,7 +645,7 @@ impl Consensus {
             || CandidateOrder::new(candidate, request.is_slow, &copy.log, view)
                 < CandidateOrder::new(
                     view.turn.member,
-                    self.is_slow_candidate(view),
+                    self.is_slow_candidate(copy, view),
                     &copy.log,
                     view,
                 );

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::{ImageAction, ImageEnd, ImagePart, ImageRequest};
 use stampede_protocol::log_read::LOG_READERS_GROUP;
@@ -359,6 +360,7 @@ impl LocalCopy {
         let Some((state, writer)) = self.receiver.take_image() else { return };
         context.record_mark(Mark::ImageInstalled);
         self.install_image(state, end, context);
+        self.comparator.is_duplicate = context.cluster.cluster_version >= ClusterVersion::SECOND;
         self.switch_to_image(
             writer,
             &DiskRecord::Image(ImagePart::End(*end)),
@@ -379,6 +381,9 @@ impl LocalCopy {
         self.records.write_record(last_record, &mut context.shared.disk);
         self.records.finish_image(&self.log, self.hard_state, index, context);
         self.clock.write_estimates(self.get_partition(), context);
+        if self.comparator.is_duplicate {
+            context.shared.disk.write_record(self.get_partition(), &DiskRecord::Duplicate(true));
+        }
     }
 
     /// Makes `state`, an image that ends at `end`, the replica's state.

@@ -105,6 +105,7 @@ impl ReplicaReplay {
                 earlier.append_entries(epoch, entries);
                 self.leased_entries = copy.log.prepend_entries(earlier);
             }
+            DiskRecord::Duplicate(is_duplicate) => copy.comparator.is_duplicate = is_duplicate,
             DiskRecord::Uptime(_) | DiskRecord::Ceiling(_) | DiskRecord::LeasedEntries { .. } => {}
         }
         Ok(())

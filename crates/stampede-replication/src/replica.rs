@@ -479,15 +479,16 @@ impl Replica {
         }
     }
 
-    /// Starts passing the primary role to the caught-up member on `target`. If the target does not
-    /// take over in time, this replica resumes or the members elect another. A repeated call succeeds.
+    /// Starts passing the primary role to the caught-up member on `target`, once the copies are equal (R55). If
+    /// the target does not take over in time, this replica resumes or the members elect another. A repeated call
+    /// succeeds.
     pub fn start_handover(
         &mut self,
         target: ServerId,
         context: &mut Context<'_>,
     ) -> Result<(), MembershipError> {
         let primary = self.consensus.get_primary_mut().ok_or(MembershipError::NotPrimary)?;
-        primary.start_handover(target, &self.copy.log, context.get_view())
+        primary.request_handover(target, &self.copy, context)
     }
 
     /// Starts a handover to the member with the least lag that can take the role, if there is one.

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 
 use super::LoadProgress;
 use super::latency::Stage;
-use super::snapshot::{AWAITED_RESTORE_REASON, BLOCKED_REPAIR_PREFIX, SPLIT_REASON};
+use super::snapshot::{
+    AWAITED_RESTORE_REASON, BLOCKED_REPAIR_PREFIX, DIFFERENT_COPIES_REASON, SPLIT_REASON,
+};
 use super::status::{ClusterStatus, PartitionState, Problem, ServerState, ServerStatus, Severity};
 use crate::control::ServerDiagnostics;
 use crate::error::ErrorCode;
@@ -86,7 +88,7 @@ fn check_availability(status: &ClusterStatus) -> Option<Problem> {
 
 fn check_copies(status: &ClusterStatus) -> Option<Problem> {
     let summary = summarize_partitions(status, PartitionState::Degraded)?;
-    if let Some(problem) = check_splits(status) {
+    if let Some(problem) = check_splits(status).or_else(|| check_different_copies(status)) {
         return Some(problem);
     }
     let next_step = match list_missing_servers(status) {
@@ -126,6 +128,22 @@ fn check_splits(status: &ClusterStatus) -> Option<Problem> {
         advice: format!(
             "Partition {id} is split, and {reason}. One group has started from old data directories. \
              Stop it at once, and empty those. `stampede verify` lists every such partition."
+        ),
+    })
+}
+
+fn check_different_copies(status: &ClusterStatus) -> Option<Problem> {
+    let partition = status.iterate_partitions().find(|partition| {
+        partition.reason.as_ref().is_some_and(|text| text.starts_with(DIFFERENT_COPIES_REASON))
+    })?;
+    Some(Problem {
+        severity: Severity::Critical,
+        summary: "the copies of a partition differ".to_owned(),
+        advice: format!(
+            "No majority shows which copy of partition {} is correct, so none is rebuilt. Check the \
+             memory of its servers, and compare its rows with a backup. `stampede verify` lists every \
+             such partition.",
+            partition.id
         ),
     })
 }

@@ -39,6 +39,11 @@ pub(super) const AWAITED_RESTORE_REASON: &str = "it awaits its restore";
 pub const SPLIT_MOVE_ID: u64 = u64::MAX - 1;
 /// Starts the [`PartitionStatus::reason`] of such a partition.
 pub(super) const SPLIT_REASON: &str = "two groups serve it";
+/// The cause in a [`PartitionReport::failure`] with any id, and the [`PartitionStatus::reason`], of a partition
+/// whose last comparison found different copies, and could rebuild none.
+pub const DIFFERENT_COPIES_REASON: &str = "its copies differ without a majority";
+/// The id of such a failure if no other applies. No move has it.
+pub const DIFFERENT_COPIES_MOVE_ID: u64 = u64::MAX - 4;
 /// A [`PartitionReport::failure`] with one of these ids, which no move has, gives the role of the partition.
 pub const PASSIVE_ROLE_MOVE_IDS: [(PassiveRole, u64); 2] =
     [(PassiveRole::Standby, u64::MAX - 2), (PassiveRole::Fenced, u64::MAX - 3)];
@@ -323,6 +328,9 @@ impl PartitionSnapshot {
         } else if failure.is_some_and(|(move_id, _)| *move_id == AWAITED_RESTORE_MOVE_ID) {
             let reason = std::iter::once(AWAITED_RESTORE_REASON.to_owned()).chain(causes);
             (PartitionState::Unavailable, Some(Vec::from_iter(reason).join("; ")))
+        } else if failure.is_some_and(|(_, cause)| cause == DIFFERENT_COPIES_REASON) {
+            let reason = std::iter::once(DIFFERENT_COPIES_REASON.to_owned()).chain(causes);
+            (PartitionState::Degraded, Some(Vec::from_iter(reason).join("; ")))
         } else if replicas.len() < REPLICA_COUNT {
             (
                 PartitionState::Degraded,

@@ -23,7 +23,12 @@ pub fn request_images(
     for target in tracker.followers.iter().filter(|follower| follower.get_image().is_some()) {
         let own_replacement = replacement.filter(|running| running.added == target.server);
         let replaced = own_replacement.map(|running| running.removed);
-        let source = choose_source(tracker, target, replaced, &copy.log, context.get_view());
+        // An operator resolves a difference by emptying the followers that are wrong.
+        let source = if copy.comparator.has_no_majority() {
+            context.turn.member.server
+        } else {
+            choose_source(tracker, target, replaced, &copy.log, context.get_view())
+        };
         let minimum = if target.is_diverged() {
             LogPosition { epoch, index: 0 }
         } else {

@@ -17,6 +17,8 @@ use crate::{Context, LocalCopy, View};
 /// It gets as many again once those are throttled.
 const MAX_IMAGE_COUNT: u32 = 3;
 
+pub const NO_MAJORITY_FAILURE: &str = "the copies differ; see `stampede verify`";
+
 /// Why a primary cannot start a replacement or a handover now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MembershipError {
@@ -285,15 +287,14 @@ impl Replacement {
     /// Returns whether the members can be compared. Without three copies there is no majority to find.
     fn can_compare(self, copy: &LocalCopy, tracker: &ProgressTracker, view: View<'_>) -> bool {
         let mut current_members = tracker.iterate_current_members(&copy.log, view);
-        let mut members = copy.log.expect_configuration().iterate_members();
         current_members.any(|member| member.server == self.removed)
-            && members.all(|member| view.peers.is_live(member))
+            && tracker.are_members_responsive(&copy.log, view)
     }
 
     /// Returns the step that must precede the learner's membership, or `None` if its copy is verified.
     ///
-    /// That copy duplicates one member's. So if another current copy were removed without a comparison after
-    /// the image, two diverged ones could outvote the last correct one (R55).
+    /// That copy repeats the errors of one member's, may take the primary role, and cannot outvote another at
+    /// first. So a current copy is removed only after a comparison that follows the image (R55).
     fn verify_learner(
         self,
         copy: &LocalCopy,
@@ -308,9 +309,11 @@ impl Replacement {
             || self.was_learner_discarded && image_count == 0
         {
             return Some(MembershipStep::DiscardLearner);
-        } else if learner.get_copy_source() == Some(self.removed)
-            || !self.can_compare(copy, tracker, view)
-        {
+        }
+        // A member that copies an image has no state to compare, and the move then only relocates one copy.
+        let is_only_relocated = learner.get_copy_source() == Some(self.removed)
+            && tracker.followers.iter().any(|follower| follower.get_image().is_some());
+        if is_only_relocated || !self.can_compare(copy, tracker, view) {
             return None;
         }
         let Some((id, _)) = self.verification.filter(|&(_, count)| count == image_count) else {
@@ -328,7 +331,9 @@ impl Replacement {
         view: View<'_>,
     ) -> Option<MembershipStep> {
         let status = copy.comparator.get_status(copy.get_epoch(), Some(self.awaited_comparison?));
-        if !self.was_learner_discarded || !self.can_compare(copy, tracker, view) {
+        if !self.was_learner_discarded && !copy.comparator.has_no_majority()
+            || !self.can_compare(copy, tracker, view)
+        {
             return Some(MembershipStep::AddLearner);
         }
         let ComparisonStatus::Finished(result) = status else {
@@ -339,7 +344,7 @@ impl Replacement {
             ComparisonOutcome::Diverged(_) => MembershipStep::Compare,
             ComparisonOutcome::NoMajority => MembershipStep::EndReplacement {
                 configuration: None,
-                failure: Some("all three copies differ; see `stampede verify`".to_owned()),
+                failure: Some(NO_MAJORITY_FAILURE.to_owned()),
             },
         })
     }

@@ -4,6 +4,7 @@ mod attachments;
 mod gate;
 mod handle;
 mod handover;
+mod handover_check;
 mod image_requests;
 mod membership;
 mod progress;
@@ -35,6 +36,7 @@ pub use self::gate::Delivery;
 use self::gate::{HeldOutput, OutputGate};
 pub use self::handle::PrimaryHandle;
 use self::handover::Handover;
+use self::handover_check::HandoverCheck;
 pub use self::membership::MembershipError;
 use self::membership::{MembershipChange, MembershipStep};
 use self::progress::Progress;
@@ -72,6 +74,7 @@ pub struct Primary {
     /// The first entry of this epoch. Earlier entries commit only through it.
     barrier_index: LogIndex,
     handover: Option<Handover>,
+    handover_check: Option<HandoverCheck>,
     membership: MembershipChange,
     stall_detector: StallDetector,
 }
@@ -95,6 +98,7 @@ impl Primary {
             gate: OutputGate::default(),
             tracker: ProgressTracker::default(),
             handover: None,
+            handover_check: None,
             membership: MembershipChange::default(),
             stall_detector: StallDetector::default(),
         }
@@ -160,7 +164,7 @@ impl Primary {
         log: &ReplicatedLog,
         view: View<'_>,
     ) -> Option<[Member; REPLICA_COUNT]> {
-        if self.membership.replacement.is_none() {
+        if self.membership.replacement.is_none() && self.handover_check.is_none() {
             return self.get_complete_membership(log, view);
         }
         let voters = log.get_settled_configuration()?.voters;
@@ -522,6 +526,7 @@ impl Primary {
     }
 
     pub fn cancel_replacement(&mut self) {
+        self.handover_check = None;
         if let Some(replacement) = &mut self.membership.replacement {
             replacement.is_cancelled = true;
             self.handover.take_if(|handover| !handover.is_paused());
@@ -535,10 +540,25 @@ impl Primary {
         log: &ReplicatedLog,
         view: View<'_>,
     ) -> Result<(), MembershipError> {
+        if let Some(successor) = self.find_successor(target, log, view)? {
+            self.handover = Some(Handover::new(successor, log.get_commit_index(), view.turn));
+            (self.handover_check, self.is_steady) = (None, false);
+            self.schedule.request_round();
+        }
+        Ok(())
+    }
+
+    /// Returns the member on `target` if a handover to it can start, or `None` if it needs none.
+    fn find_successor(
+        &self,
+        target: ServerId,
+        log: &ReplicatedLog,
+        view: View<'_>,
+    ) -> Result<Option<Member>, MembershipError> {
         match &self.handover {
-            Some(running) if running.successor.server == target => return Ok(()),
+            Some(running) if running.successor.server == target => return Ok(None),
             Some(_) => return Err(MembershipError::Busy),
-            None if target == view.turn.member.server => return Ok(()),
+            None if target == view.turn.member.server => return Ok(None),
             None => {}
         }
         if !log.expect_configuration().has_server(target) {
@@ -547,10 +567,7 @@ impl Primary {
         let successor = (self.tracker.iterate_current_members(log, view))
             .find(|member| member.server == target && !view.peers.is_stopping(target))
             .ok_or(MembershipError::NotCaughtUp(target))?;
-        self.handover = Some(Handover::new(successor, log.get_commit_index(), view.turn));
-        self.is_steady = false;
-        self.schedule.request_round();
-        Ok(())
+        Ok(Some(successor))
     }
 
     pub fn hand_over_to_any_member(&mut self, log: &ReplicatedLog, view: View<'_>) {
@@ -623,6 +640,7 @@ impl Primary {
                 .iter()
                 .all(|follower| follower.is_steady(self.submitted_index) || follower.has_backlog())
             && self.handover.is_none()
+            && self.handover_check.is_none()
             && !self.is_congested
             && !self.is_stalled
     }
@@ -693,6 +711,7 @@ impl Primary {
         {
             self.take_membership_step(step, copy, context);
         }
+        self.advance_handover_check(copy, context);
         copy.log
             .set_trim_index(self.tracker.compute_trim_index(copy.log.get_commit_index(), context));
         if self.handover.is_none() {

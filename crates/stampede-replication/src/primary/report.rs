@@ -21,10 +21,13 @@ pub struct PrimaryReport {
     pub joining_members: SmallVec<[ServerId; 4]>,
     /// Whether the configuration is committed and not joint, and no handover is in progress.
     pub is_settled: bool,
-    /// The replacement that this primary was asked for, until its final configuration is logged.
+    /// The replacement that this primary was asked for, until its final configuration is logged. A handover
+    /// that awaits a comparison counts as one whose learner catches up.
     pub replacement: Option<ReplacementReport>,
-    /// Why the last replacement was given up.
+    /// Why the last replacement or requested handover was given up.
     pub failure: Option<String>,
+    /// Whether the last comparison found different copies, and could rebuild none.
+    pub has_different_copies: bool,
     /// The memory that the replicated state occupies.
     pub byte_count: u64,
 }
@@ -79,6 +82,10 @@ impl PrimaryReport {
             };
             ReplacementReport { removed: replacement.removed, added, stage }
         });
+        let replacement = replacement.or_else(|| {
+            let (removed, added) = (view.turn.member.server, primary.handover_check?.target);
+            Some(ReplacementReport { removed, added, stage: ReplacementStage::CatchingUp })
+        });
         Self {
             route: copy.create_route(Some(view.turn.member.server), view),
             current_members,
@@ -86,6 +93,7 @@ impl PrimaryReport {
             is_settled: copy.log.get_settled_configuration().is_some() && handover.is_none(),
             replacement,
             failure: membership.failure.clone(),
+            has_different_copies: copy.comparator.has_no_majority(),
             byte_count: copy.state.get_byte_count(),
         }
     }

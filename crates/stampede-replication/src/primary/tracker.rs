@@ -180,6 +180,15 @@ impl ProgressTracker {
         })
     }
 
+    /// Returns whether all members run and answer the primary, so that their copies can be compared.
+    pub fn are_members_responsive(&self, log: &ReplicatedLog, view: View<'_>) -> bool {
+        log.expect_configuration().iterate_members().all(|member| {
+            let follower = self.find_server(member.server);
+            view.peers.is_live(member)
+                && follower.is_none_or(|follower| follower.is_responsive(view))
+        })
+    }
+
     /// Returns whether the caught-up members that satisfy `is_included` form a quorum.
     pub fn has_current_quorum(
         &self,

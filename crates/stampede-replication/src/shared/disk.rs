@@ -55,6 +55,8 @@ pub enum DiskRecord<'a> {
         #[serde(with = "serde_bytes")]
         entries: &'a [u8],
     },
+    /// Whether the copy is a duplicate (R55). An image without this record is none. It needs cluster version 2.
+    Duplicate(bool),
 }
 
 impl FrameBody for DiskRecord<'_> {

@@ -88,6 +88,14 @@ fn three_different_copies_are_reported_and_kept() {
     assert_commits_continue(&mut simulation, 0);
     assert_eq!(simulation.count_marks("copies diverged"), 1);
     assert_eq!(simulation.count_marks("diverged copy discarded"), 0);
+    assert!(has_difference_problem(&mut simulation));
+}
+
+/// Returns whether `stampede status` reports different copies.
+fn has_difference_problem(simulation: &mut Simulation) -> bool {
+    simulation.run_for(Duration::from_secs(1));
+    let problems = simulation.fetch_cluster_status().problems;
+    problems.iter().any(|problem| problem.summary == "the copies of a partition differ")
 }
 
 #[test]
@@ -209,9 +217,7 @@ fn move_does_not_duplicate_a_diverged_copy() {
     }
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the move has kept a diverged copy")]
 fn move_leaves_no_diverged_copy() {
     for member_index in 0..3 {
         let mut simulation = create_loaded_cluster(Options::new(1, 4));
@@ -260,4 +266,65 @@ fn move_does_not_duplicate_a_copy_that_diverges_during_it() {
         });
         assert_divergence_is_not_duplicated(&mut simulation, members[member_index], target);
     }
+}
+
+#[test]
+fn planned_handover_makes_no_diverged_copy_the_primary() {
+    let mut simulation = create_loaded_cluster(Options::new(1, 3));
+    let target = simulation.get_members(HOME)[1];
+    add_record(&mut simulation, target, 0, b"value");
+    simulation.migrate(HOME, target);
+    assert_eq!(simulation.find_primary(HOME), Some(target));
+    assert_eq!(count_diverged_copies(&simulation), 0);
+    simulation.audit();
+}
+
+/// Stops the follower on `server`, and waits until the repair has replaced it.
+fn replace_follower(simulation: &mut Simulation, server: ServerId) {
+    simulation.kill_server(server);
+    simulation.wait_until("the repair ends", |simulation| {
+        !simulation.get_members(HOME).contains(&server) && simulation.is_partition_healthy(HOME)
+    });
+}
+
+#[test]
+fn repaired_copy_and_its_source_outvote_no_copy_even_after_a_restart() {
+    let mut simulation = create_cluster(Options::new(1, 4));
+    let members = simulation.get_members(HOME);
+    add_record(&mut simulation, members[1], 0, b"value");
+    replace_follower(&mut simulation, members[2]);
+    assert_eq!(count_diverged_copies(&simulation), 2);
+    assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::NoMajority);
+    assert!(has_difference_problem(&mut simulation));
+
+    // `add_record` does not reach the disk, unlike the image.
+    let duplicate = simulation.get_members(HOME).into_iter().find(|id| !members.contains(id));
+    simulation.restart_server(duplicate.unwrap());
+    simulation.wait_until("the copy rejoins", |simulation| simulation.is_partition_healthy(HOME));
+    assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::NoMajority);
+    let request = PlannerRequest::Migrate { partition: HOME, target: members[1] };
+    simulation.start_planner_request(0, request);
+    assert!(has_difference_problem(&mut simulation));
+    assert_eq!(simulation.find_primary(HOME), Some(members[0]));
+    assert_eq!(simulation.count_marks("diverged copy discarded"), 0);
+
+    // The operator replaces the wrong copies, which then come from the primary.
+    simulation.start_server(members[2]);
+    replace_follower(&mut simulation, members[1]);
+    simulation.start_server(members[1]);
+    replace_follower(&mut simulation, duplicate.unwrap());
+    assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::Equal);
+    assert!(!has_difference_problem(&mut simulation));
+}
+
+#[test]
+fn repaired_copy_asks_for_a_comparison_and_then_votes() {
+    let mut simulation = create_cluster(Options::new(1, 4));
+    let members = simulation.get_members(HOME);
+    replace_follower(&mut simulation, members[2]);
+    simulation.run_for(Duration::from_secs(5));
+    add_record(&mut simulation, members[1], 0, b"value");
+    let outcome = compare_copies(&mut simulation);
+    assert!(matches!(outcome, ComparisonOutcome::Diverged(member) if member.server == members[1]));
+    assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::Equal);
 }

@@ -153,7 +153,9 @@ fn print_report(report: &Report) -> anyhow::Result<()> {
         ))?;
     }
     for partition in &report.no_majority {
-        print_line(format!("partition {partition}: all three copies differ, so none is rebuilt"))?;
+        print_line(format!(
+            "partition {partition}: the copies differ without a majority, so none is rebuilt"
+        ))?;
     }
     if let Some(first) = report.not_compared.first() {
         print_line(format!(

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stampede_protocol::admin::snapshot::{AWAITED_RESTORE_MOVE_ID, PASSIVE_ROLE_MOVE_IDS};
+use stampede_protocol::admin::snapshot::{
+    AWAITED_RESTORE_MOVE_ID, DIFFERENT_COPIES_MOVE_ID, DIFFERENT_COPIES_REASON,
+    PASSIVE_ROLE_MOVE_IDS,
+};
 use stampede_protocol::admin::status::MovePhase;
 use stampede_protocol::control::{Command, CommandAction, PartitionReport, ReplacementReport};
 use stampede_protocol::id::{Epoch, PartitionId};
@@ -23,7 +26,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(50);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(2);
 
-/// The last move for which a primary started or cancelled a replacement.
+/// The last move for which a primary started or cancelled a replacement or a handover.
 #[derive(Clone, Copy, PartialEq)]
 struct CommandedMove {
     move_id: u64,
@@ -77,7 +80,7 @@ impl CommandLog {
             (Err(error), ..) => {
                 tracing::debug!(partition = %id, %error, ?command, "command postponed")
             }
-            (Ok(()), None, _) | (Ok(()), _, CommandAction::HandOver(_)) => {}
+            (Ok(()), None, _) => {}
             (Ok(()), Some(move_id), action) => {
                 let is_cancelled = action == CommandAction::Cancel;
                 self.moves.insert(
@@ -114,6 +117,12 @@ impl CommandLog {
             let (_, id) = PASSIVE_ROLE_MOVE_IDS.into_iter().find(|&(role, _)| role == own_role)?;
             Some((id, String::new()))
         });
+        let failure = if report.has_different_copies {
+            let move_id = failure.map_or(DIFFERENT_COPIES_MOVE_ID, |(move_id, _)| move_id);
+            Some((move_id, DIFFERENT_COPIES_REASON.to_owned()))
+        } else {
+            failure
+        };
         Some(PartitionReport {
             partition,
             route: report.route,

@@ -2,9 +2,12 @@
 
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::commit::CommitBody;
+use stampede_protocol::comparison::ComparisonMessage;
 use stampede_protocol::mutation::Space;
+use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::{FAILOVER_LIMIT, Options, Verdict};
+use stampede_sim::{Body, FAILOVER_LIMIT, Options, Verdict};
 
 use crate::support::*;
 
@@ -29,18 +32,23 @@ fn deferred_commits_are_applied_after_a_failed_handover() {
         simulation.execute(1, &create_deposit(&simulation, &[HOME, HOME])).unwrap();
     }
     let [source, target, _] = simulation.get_members(PARTICIPANT);
-    intercept(&mut simulation, Verdict::Hold, |message| {
-        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    // The comparison before the handover needs the appends, and ends with the digests that are repeated later.
+    simulation.set_filter(|message| match &message.body {
+        Body::Peer(PeerMessage::Replication(ReplicationMessage::Comparison(
+            ComparisonMessage::Digest(..),
+        ))) => Verdict::Drop,
+        _ if matches!(get_commit_body(message), Some(CommitBody::Commit(_))) => Verdict::Hold,
+        _ => Verdict::Deliver,
     });
     for update in &updates {
         simulation.execute(1, update).unwrap();
     }
+    simulation.start_planner_request(0, PlannerRequest::Migrate { partition: PARTICIPANT, target });
     simulation.run_for(to_millis(100));
     assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), updates.len());
     intercept(&mut simulation, Verdict::Hold, |message| get_append(message, PARTICIPANT).is_some());
     simulation.release_held_messages();
     assert!(simulation.run_until_marked(FAILOVER_LIMIT, "large commit deferred", 1));
-    simulation.start_planner_request(0, PlannerRequest::Migrate { partition: PARTICIPANT, target });
     simulation.wait_until("the primary pauses", |simulation| {
         !simulation.get_replica(source, PARTICIPANT).unwrap().0.is_serving()
     });

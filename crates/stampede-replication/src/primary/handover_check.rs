@@ -1,0 +1,59 @@
+//! Compares the copies before a handover that the planner requests, so that no diverged copy takes the role (R55).
+
+use stampede_protocol::comparison::{ComparisonId, ComparisonOutcome, ComparisonStatus};
+use stampede_protocol::id::ServerId;
+
+use super::membership::{MembershipStep, NO_MAJORITY_FAILURE};
+use super::{MembershipError, Primary};
+use crate::{Context, LocalCopy};
+
+/// A requested handover that awaits equal copies.
+#[derive(Clone, Copy)]
+pub struct HandoverCheck {
+    pub target: ServerId,
+    /// The first comparison that has started after the request.
+    minimum: ComparisonId,
+}
+
+impl Primary {
+    /// Starts the handover to `target` once a new comparison has found equal copies.
+    pub fn request_handover(
+        &mut self,
+        target: ServerId,
+        copy: &LocalCopy,
+        context: &mut Context<'_>,
+    ) -> Result<(), MembershipError> {
+        if self.find_successor(target, &copy.log, context.get_view())?.is_some()
+            && self.handover_check.is_none_or(|check| check.target != target)
+        {
+            let minimum = copy.comparator.get_next_id(copy.get_epoch());
+            self.handover_check = Some(HandoverCheck { target, minimum });
+            (self.membership.failure, self.is_steady) = (None, false);
+        }
+        Ok(())
+    }
+
+    /// Takes the next step of the requested handover, if there is one.
+    pub(super) fn advance_handover_check(
+        &mut self,
+        copy: &mut LocalCopy,
+        context: &mut Context<'_>,
+    ) {
+        let Some(HandoverCheck { target, minimum }) = self.handover_check else { return };
+        let outcome = copy.comparator.get_last_outcome();
+        let status = copy.comparator.get_status(copy.get_epoch(), Some(minimum));
+        let is_equal = outcome.is_none_or(|outcome| outcome == ComparisonOutcome::Equal);
+        if outcome == Some(ComparisonOutcome::NoMajority) {
+            self.membership.failure = Some(NO_MAJORITY_FAILURE.to_owned());
+        } else if self.tracker.are_members_responsive(&copy.log, context.get_view())
+            && !(is_equal && matches!(status, ComparisonStatus::Finished(_)))
+        {
+            return self.take_membership_step(MembershipStep::Compare, copy, context);
+        } else if is_equal {
+            // If the target lags by now, the planner repeats its request.
+            self.start_handover(target, &copy.log, context.get_view()).ok();
+        }
+        self.handover_check = None;
+        context.shared.changed_routes.push(copy.get_partition());
+    }
+}
