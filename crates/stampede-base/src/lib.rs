@@ -3,6 +3,7 @@
 //! This is the lowest layer of a worker. Nothing here opens a socket or a file, starts a thread,
 //! reads a clock or draws ambient randomness.
 
+mod agreed_clock;
 mod byte_queue;
 mod coverage_marks;
 mod cuts;
@@ -14,6 +15,7 @@ mod settings;
 mod transaction_metrics;
 mod turn;
 
+pub use agreed_clock::AgreedClock;
 pub use byte_queue::ByteQueue;
 pub use coverage_marks::CoverageMarks;
 pub use cuts::{

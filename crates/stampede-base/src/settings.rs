@@ -23,6 +23,8 @@ pub struct Settings {
     pub ping_interval: Duration,
     /// The silence after which a worker suspects a peer.
     pub failure_timeout: Duration,
+    /// How far the wall clock of the host may be from the median of the peers' clocks and still be used (R70).
+    pub max_clock_offset: Duration,
     /// How often a primary repeats a round that a follower has not acknowledged.
     pub retransmit_interval: Duration,
     /// How often an idle primary sends a round.
@@ -96,6 +98,7 @@ impl Default for Settings {
             fault_probability: 0.0,
             ping_interval: Duration::from_millis(50),
             failure_timeout: Duration::from_millis(200),
+            max_clock_offset: Duration::from_millis(10),
             retransmit_interval: Duration::from_millis(100),
             keepalive_interval: Duration::from_millis(500),
             primary_timeout: Duration::from_secs(2),

@@ -9,9 +9,11 @@ use stampede_protocol::commit::CommitClock;
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::wall_clock::{ClockErrors, MAX_COMMIT_CLOCK_LEAD};
 
 use crate::{
-    CoverageMarks, CutStatus, Pressure, Resources, Settings, SharedCuts, TransactionMetrics,
+    AgreedClock, CoverageMarks, CutStatus, Pressure, Resources, Settings, SharedCuts,
+    TransactionMetrics,
 };
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
@@ -21,9 +23,11 @@ pub struct Turn {
     pub now: Timestamp,
     /// The start of the current turn. Input that arrived after it may still be unread.
     pub start_time: Timestamp,
-    /// The wall clock at the start of the current turn, as the time since 1970. It may be wrong by any
+    /// The time of `agreed_clock` at `now`, since 1970. If most clocks are wrong, it may be wrong by any
     /// amount, and may jump in either direction.
     pub unix_time: Duration,
+    /// The source of `unix_time`.
+    pub agreed_clock: AgreedClock,
     /// The source of votes and commit timestamps.
     pub commit_clock: CommitClock,
     /// A restart election in which this server votes raises the winner's clock at least to this (R28).
@@ -65,6 +69,7 @@ impl Turn {
             now,
             start_time: now,
             unix_time: Duration::ZERO,
+            agreed_clock: AgreedClock::default(),
             commit_clock: CommitClock::default(),
             durable_ceiling: CommitTimestamp::ZERO,
             cuts: Arc::default(),
@@ -81,10 +86,31 @@ impl Turn {
         }
     }
 
-    /// Advances the commit clock to the start of a turn at `now`. A clock that is ahead of the wall clock runs
-    /// at half speed, so that commit times keep advancing while the wall clock catches up.
+    /// Advances all clocks to `now`, and to the last reading of the host's clock.
     #[inline]
-    pub fn advance_commit_clock(&mut self, now: Timestamp) {
+    pub fn advance_time(&mut self, now: Timestamp) {
+        self.unix_time = self.agreed_clock.get_unix_time(now, &self.settings);
+        if self.agreed_clock.has_agreement() {
+            self.advance_commit_clock(now);
+        }
+        self.now = now;
+    }
+
+    /// Returns the errors of this worker's clocks.
+    pub fn measure_clock_errors(&self) -> ClockErrors {
+        let lead =
+            Duration::from_nanos(self.commit_clock.get_latest().0).saturating_sub(self.unix_time);
+        let is_ahead = self.agreed_clock.has_agreement() && lead >= MAX_COMMIT_CLOCK_LEAD;
+        ClockErrors {
+            commit_lead_ms: if is_ahead { lead.as_millis() as u64 } else { 0 },
+            ..self.agreed_clock.measure_errors(self.now, &self.settings)
+        }
+    }
+
+    /// A commit clock that is ahead of the wall clock runs at half speed, so that commit times keep advancing
+    /// while the wall clock catches up.
+    #[inline]
+    fn advance_commit_clock(&mut self, now: Timestamp) {
         let (latest, wall_clock) =
             (self.commit_clock.get_latest(), CommitTimestamp::from_unix_time(self.unix_time));
         self.commit_clock.raise_to(if latest > wall_clock {

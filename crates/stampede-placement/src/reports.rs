@@ -94,6 +94,7 @@ fn record_process(server: &mut Server, report: &ServerReport, now: Timestamp) {
     server.capacity = Some(report.capacity);
     server.activity.clone_from(&report.activity);
     server.failover_count = report.failover_count;
+    server.clock_errors = report.clock_errors;
     server.diagnostics.clone_from(&report.diagnostics);
     let workers = || report.workers.iter();
     server.workers = workers().map(|worker| worker.load).collect();

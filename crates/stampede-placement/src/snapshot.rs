@@ -34,6 +34,7 @@ pub(crate) fn take_snapshot(
             workers.clone_from(&server.workers);
             snapshot.activity.merge_activity(&server.activity);
             snapshot.failover_counts.insert(info.id, server.failover_count);
+            snapshot.clock_errors.extend(server.clock_errors.map(|errors| (info.id, errors)));
             snapshot.diagnostics.insert(info.id, server.diagnostics.clone());
             snapshot
                 .demoted_servers

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, ErrorCode};
 use crate::time::CommitTimestamp;
 
-/// How far a client's timestamp may raise the commit clock above the wall clock.
+/// A client's timestamp that is further above the wall clock and the commit clock is refused.
 pub const MAX_CLIENT_LEAD: Duration = Duration::from_secs(5);
-/// The same for a principal that may not write every table. Its request waits for a higher timestamp.
+/// How far a client's timestamp may raise the commit clock above the wall clock. Its request waits for a higher one.
 pub const MAX_RESTRICTED_LEAD: Duration = Duration::from_millis(100);
 const FUTURE_TIMESTAMP_PREFIX: &str = "min_timestamp is ";
 

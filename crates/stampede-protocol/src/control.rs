@@ -16,6 +16,7 @@ use crate::id::{ClientGeneration, Incarnation, LogPosition, PartitionId, ServerI
 use crate::peer::GrowthLimit;
 use crate::routing::{Route, ServerInfo};
 use crate::time::Timestamp;
+use crate::wall_clock::ClockErrors;
 
 /// A message to the planner, which runs on the primary of the system partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,6 +178,9 @@ pub struct ServerReport {
     /// The work that a request to one of its primaries causes on each follower, relative to the primary's.
     #[serde(deserialize_with = "read_trailing_field")]
     pub follower_share: f32,
+    /// The largest errors of its workers' clocks, if there are any.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub clock_errors: Option<ClockErrors>,
 }
 
 /// A server's observations of its own process.

@@ -45,6 +45,7 @@ pub mod table_scan;
 pub mod time;
 pub mod transaction;
 pub mod value;
+pub mod wall_clock;
 
 pub use consistency::Consistency;
 pub use encoding::quote_bytes;

@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::commit::{COMMIT_MESSAGE_TAG, ClockFloor, CommitMessage};
 use crate::control::{AgentMessage, PlannerMessage};
 use crate::cut::CutNotice;
-use crate::frame::{Frame, FrameBody, FrameError, encode};
+use crate::frame::{Frame, FrameBody, FrameError, encode, read_trailing_field};
 use crate::id::{PartitionId, ServerId};
 use crate::image::{ImageMessage, ImageRequest};
 use crate::replication::ReplicationMessage;
 use crate::routing::Route;
 use crate::time::Timestamp;
+use crate::wall_clock::WallClockReading;
 
 /// A frame from a server. The connection identifies the sending member.
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,6 +91,9 @@ pub struct Heartbeat {
     pub worker_index: u16,
     /// The clock of that worker.
     pub sent_at: Timestamp,
+    /// In a pong from cluster version 2 on, the wall clock of the worker that answers (R70).
+    #[serde(deserialize_with = "read_trailing_field", skip_serializing_if = "Option::is_none")]
+    pub wall_clock: Option<WallClockReading>,
 }
 
 /// A limit at which a server refuses writes that grow its data.

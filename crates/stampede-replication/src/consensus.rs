@@ -244,17 +244,23 @@ impl Consensus {
         if request.last.epoch.get_lineage().is_concurrent_with(own_lineage) {
             return;
         }
+        // Any other election counts only processes that have the clock of the last primary (R28).
+        let needs_ceiling =
+            matches!(request.kind, ElectionKind::Restart(_)) || request.last.index == 0;
+        let restart_delay = context.shared.ceiling.compute_restart_delay(context.turn);
+        // A forced election has no pre-vote that waits for the ceiling (R69). Its command repeats the request.
+        if needs_ceiling && !restart_delay.is_zero() {
+            return;
+        }
         let pre_vote = is_pre_vote.then(|| self.decide_pre_vote(candidate, request, copy, context));
         let is_granted = match pre_vote {
             Some(decision) => decision != PreVoteDecision::Refuse,
             None => self.decide_vote(candidate, request, copy, context),
         };
         let mut clock = context.turn.commit_clock;
-        // Any other election counts only processes that have the clock of the last primary (R28).
-        if matches!(request.kind, ElectionKind::Restart(_)) || request.last.index == 0 {
+        if needs_ceiling {
             clock.close_through(context.shared.ceiling.replayed);
         }
-        let restart_delay = context.shared.ceiling.compute_restart_delay(context.turn);
         let vote = ReplicationMessage::Vote(Vote {
             candidate,
             requested_epoch: request.epoch,

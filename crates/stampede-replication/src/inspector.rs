@@ -127,7 +127,7 @@ impl<'a> ReplicaInspector<'a> {
             restore_stream_id: get_restore_stream_id(&copy.state),
             version_clock_offset: get_version_clock_offset(&copy.state),
             recovery_history: copy.read_recovery_history(),
-            unix_time: self.view.cluster.read_unix_time.map(|read_time| read_time()),
+            unix_time: Some(self.view.turn.unix_time),
         }
     }
 

@@ -110,7 +110,6 @@ pub(crate) fn load_workers(
 ) -> Result<Vec<Worker>, ServerError> {
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
     let has_format_3_segments = recovery.has_format_3_segments();
-    let read_unix_time = || std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
     let cuts = std::sync::Arc::default();
     let create_worker = |worker_index| {
         let options = WorkerOptions {
@@ -123,7 +122,7 @@ pub(crate) fn load_workers(
             cluster_record: cluster_record.clone(),
         };
         let mut worker = Worker::new(options, Timestamp(0)).map_err(ServerError::ClusterRecord)?;
-        worker.set_history_sources(read_unix_time, has_format_3_segments);
+        worker.set_history_sources(has_format_3_segments);
         Ok::<_, ServerError>(worker)
     };
     loop {

@@ -154,6 +154,10 @@ impl Options {
         options.settings.comparison_period = Duration::from_millis(100 << (seed % 8));
         options.max_wall_clock_skew =
             Duration::from_millis([0, 2, 100, 2000][(seed / 8 % 4) as usize]);
+        // Safety must also hold if the servers adopt their skewed clocks.
+        if !options.max_wall_clock_skew.is_zero() && !(seed / 32).is_multiple_of(4) {
+            options.settings.max_clock_offset = Duration::MAX;
+        }
         if !seed.is_multiple_of(3) {
             options.settings.min_forwarding_round_trip = Duration::ZERO;
         }

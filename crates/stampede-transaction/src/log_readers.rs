@@ -78,8 +78,7 @@ pub(crate) fn handle_log_read(
     context.finish_dated_entry();
     context.finish_entry();
     // A timestamp that is far ahead makes the servers exchange their clocks, and only delays the cut.
-    if !must_await_timestamp(context.messenger.turn, caller.client.principal, request.min_timestamp)
-    {
+    if !must_await_timestamp(context.messenger.turn, request.min_timestamp) {
         adopt_min_timestamp(context, request.min_timestamp).ok();
     }
     let clock = context.issue_timestamp();

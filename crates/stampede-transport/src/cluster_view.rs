@@ -5,7 +5,6 @@
 //! followers of the receiver. See `journal/partial-partitions.md`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use stampede_base::Turn;
 use stampede_protocol::cluster_version::ClusterVersion;
@@ -34,8 +33,6 @@ pub struct ClusterView {
     pub peer_socket_addresses: BTreeMap<ServerId, String>,
     /// The newest known client generation.
     pub client_generation: Option<ClientGeneration>,
-    /// The host's wall clock. It only measures the age of the cluster, which includes downtime.
-    pub read_unix_time: Option<fn() -> Duration>,
     /// Until this time a replica lacks its own pre-vote, because the worker may have missed a recovery.
     pub voting_resumes_at: Timestamp,
     /// Whether the log has segments of directory format 3, which did not record lost idempotency keys.
@@ -57,7 +54,6 @@ impl ClusterView {
             client_generation: None,
             expected_cluster_name: None,
             peer_socket_addresses: BTreeMap::new(),
-            read_unix_time: None,
             voting_resumes_at: Timestamp::default(),
             has_format_3_segments: false,
             limits: PeerLimits::default(),

@@ -516,6 +516,6 @@ impl FailureDetector {
 }
 
 fn write_ping(worker_index: u16, server: ServerId, now: Timestamp, outbox: &mut Outbox) {
-    let ping = PeerMessage::Ping(Heartbeat { worker_index, sent_at: now });
+    let ping = PeerMessage::Ping(Heartbeat { worker_index, sent_at: now, wall_clock: None });
     outbox.send_immediately(server, &ping);
 }

@@ -47,6 +47,8 @@ pub struct CutInput<'a> {
     pub clock: CommitTimestamp,
     /// The worker's monotonic time.
     pub now: Timestamp,
+    /// The worker's last reading of the wall clock, and the monotonic time of that reading.
+    pub wall_clock: (CommitTimestamp, Timestamp),
 }
 
 /// What the reads of a server need to know of its cuts.
@@ -270,6 +272,7 @@ impl CutBarrier {
         self.own_notice_delay = self.own_notice_delay.max(input.notice_delay);
         self.notice_delays[0] = self.notice_delays[0].max(input.notice_delay);
         while !self.is_open() || self.try_seal(input, notices) {
+            self.await_wall_clock(input);
             let next = self.select_next_cut(input);
             let skipped = self.records.range_mut(..next.unwrap_or(self.exposure_limit));
             // Only a `Closed` gets an answer. Answers about a forgotten cut would otherwise multiply without end.
@@ -334,6 +337,18 @@ impl CutBarrier {
         self.exposure_limit = cut;
         let distance = Duration::from_micros((cut.0 - timestamp.0).div_ceil(1000));
         self.close_deadline = self.close_deadline.max(time + distance);
+    }
+
+    /// Postpones a timer that is due just before the wall clock reaches its cut (R69). That happens if a worker
+    /// has stalled between reading the time and receiving the timestamp from which the timer counts.
+    fn await_wall_clock(&mut self, input: CutInput) {
+        let (wall_clock, reading_time) = input.wall_clock;
+        let lead_ns = self.exposure_limit.0.saturating_sub(wall_clock.0);
+        let lead = Duration::from_micros(lead_ns.div_ceil(1000));
+        // A longer lead is that of the commit clocks, which a cut does not increase.
+        if input.now >= self.close_deadline && lead_ns > 0 && lead <= 2 * self.period {
+            self.close_deadline = reading_time + lead;
+        }
     }
 
     /// Returns the newest cut that a peer has closed and this server can still join, or else its own.

@@ -57,6 +57,7 @@ impl Cluster {
             notice_delay: Default::default(),
             clock,
             now: self.now,
+            wall_clock: (CommitTimestamp::ZERO, self.now),
         };
         self.barriers[index].advance(input, &mut notices);
         for notice in notices {
@@ -260,4 +261,28 @@ fn period_grows_while_late_notices_fail_the_cuts_and_falls_afterward() {
     assert_eq!(cluster.barriers[0].get_status().period, 4 * MIN_CUT_PERIOD);
     (0..80).for_each(|_| run_cut(&mut cluster, None));
     assert_eq!(cluster.barriers[0].get_status().period, MIN_CUT_PERIOD);
+}
+
+#[test]
+fn timer_after_a_stall_closes_no_cut_ahead_of_the_wall_clock() {
+    let (mut barrier, mut notices) = (CutBarrier::default(), Vec::new());
+    let cut = CommitTimestamp(10 * FIRST_CUT.0);
+    let to_time = |timestamp: CommitTimestamp| Timestamp(timestamp.0.div_ceil(1000));
+    let create_input = |now, clock| CutInput {
+        member: to_member(0),
+        peers: &[],
+        period: MIN_CUT_PERIOD,
+        notice_delay: Duration::ZERO,
+        clock,
+        now,
+        wall_clock: (clock, to_time(clock)),
+    };
+    // The turn began at time 0, and reads the notice of a cut that a peer closed during the stall.
+    let step = CutStep::Closed { period_ns: 0, notice_delay_us: 0, has_demand: false };
+    barrier.record_demand(Timestamp(0));
+    barrier.handle_notice(to_member(1), CutNotice { timestamp: cut, step }, Timestamp(0));
+    barrier.advance(create_input(Timestamp(0), cut), &mut notices);
+    barrier.advance(create_input(to_time(cut), cut), &mut notices);
+    assert_eq!(barrier.last_closed, cut);
+    assert!(barrier.get_deadline() >= to_time(cut) + MIN_CUT_PERIOD);
 }

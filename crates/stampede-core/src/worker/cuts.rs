@@ -7,7 +7,7 @@ use stampede_protocol::cut::{CutNotice, CutStep};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
 use super::LocalEvent;
 use crate::{Destination, Environment};
@@ -107,6 +107,7 @@ impl CutDriver {
                 * Duration::from_micros(self.turn_duration_us as u64),
             clock: turn.commit_clock.get_latest(),
             now: turn.start_time,
+            wall_clock: (CommitTimestamp::from_unix_time(turn.unix_time), turn.now),
         };
         self.has_progress |= turn.cuts.update(|barrier| {
             let progress = barrier.get_progress();

@@ -6,6 +6,7 @@ use stampede_protocol::Consistency;
 use stampede_protocol::client::{
     NOTIFICATION_ID, Request, RequestBody, ResponseBody, SOURCE_CLUSTERS_GROUP,
 };
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, FrameError, RELEASE_MISMATCH_HINT};
@@ -184,10 +185,20 @@ impl Worker {
         let environment = &mut self.environment;
         match message {
             PeerMessage::Ping(heartbeat) => {
-                environment.outbox.send_immediately(sender.server, &PeerMessage::Pong(heartbeat));
+                let Environment { turn, view, outbox, .. } = environment;
+                let wall_clock = (view.cluster_version >= ClusterVersion::SECOND)
+                    .then(|| turn.agreed_clock.create_reading(turn.now, &turn.settings));
+                let pong = PeerMessage::Pong(Heartbeat { wall_clock, ..heartbeat });
+                outbox.send_immediately(sender.server, &pong);
             }
-            PeerMessage::Pong(Heartbeat { worker_index, sent_at }) => {
+            PeerMessage::Pong(Heartbeat { worker_index, sent_at, wall_clock }) => {
                 if worker_index == environment.turn.worker_index {
+                    if let Some(reading) = wall_clock {
+                        let turn = &mut environment.turn;
+                        let sample = (sender.server, reading);
+                        turn.agreed_clock.record_sample(sample, sent_at, turn.now, &turn.settings);
+                        turn.advance_time(turn.now);
+                    }
                     self.handle_pong(sender, sent_at);
                 } else if worker_index < environment.view.info.worker_count {
                     environment.outbox.forward_frame(worker_index, Origin::Peer(sender), frame);
@@ -282,7 +293,7 @@ impl Worker {
         }
         if let TransactionRequest::Execute(execute) = request
             && (execute.id.is_some() || execute.consistency == Consistency::Snapshot)
-            && must_await_timestamp(&mut environment.turn, client.principal, execute.min_timestamp)
+            && must_await_timestamp(&mut environment.turn, execute.min_timestamp)
         {
             admission.throttle.pause_client(client, environment.turn.now);
         }

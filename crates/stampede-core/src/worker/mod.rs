@@ -236,6 +236,11 @@ impl Worker {
         self.environment.turn.settings.max_log_bytes = max_log_bytes;
     }
 
+    /// Changes [`Settings::max_clock_offset`], which the simulator lifts as a fault.
+    pub fn set_max_clock_offset(&mut self, max_clock_offset: std::time::Duration) {
+        self.environment.turn.settings.max_clock_offset = max_clock_offset;
+    }
+
     fn split_agent(&mut self) -> (&mut Agent, AgentContext<'_>) {
         let Self { agent, environment, partitions, engine, .. } = self;
         (agent, AgentContext { environment, partitions, engine })

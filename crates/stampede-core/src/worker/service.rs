@@ -158,6 +158,11 @@ impl ServiceSlot {
             self.role = Role::Stopped;
         }
         if self.role == Role::Stopped && role != Role::Stopped {
+            // The service dates commits and keys, for which the host's clock alone does not suffice (R70).
+            let needs_time = replica.get_partition() != PartitionId::SYSTEM;
+            if needs_time && !environment.turn.agreed_clock.has_agreement() {
+                return;
+            }
             if !engine.can_attach_partition(replica.get_state()) {
                 return environment.turn.record_mark(Mark::RecoveryDeferred);
             }

@@ -14,6 +14,7 @@
 use std::time::Duration;
 
 use stampede_base::{DiskBatch, Pressure};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 
@@ -98,10 +99,11 @@ impl Worker {
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
     }
 
-    /// Reports the wall clock as the time since 1970. The driver calls it before each turn.
+    /// Reports the host's wall clock as the time since 1970. The driver calls it before each turn, and before
+    /// each [`Self::advance_time`].
     #[inline]
     pub fn set_unix_time(&mut self, unix_time: Duration) {
-        self.environment.turn.unix_time = unix_time;
+        self.environment.turn.agreed_clock.set_host_time(unix_time);
     }
 
     /// Records that the next turn starts late by `duration`, in which the worker's thread did not run.
@@ -113,10 +115,10 @@ impl Worker {
     /// Dates the input that follows. The driver must read `now` after it has received that input.
     ///
     /// The start of the turn does not suffice: after a stall, it is earlier than the sending of the
-    /// input, and a lifetime or a clock estimate that counted from it would be wrong by the stall.
+    /// input, and a lifetime, a clock estimate or a commit time that counted from it would be wrong by the stall.
     #[inline]
     pub fn advance_time(&mut self, now: Timestamp) {
-        self.environment.turn.now = now;
+        self.environment.turn.advance_time(now);
     }
 
     /// Returns the time that a round trip to a peer currently spends in queues of the network.
@@ -128,8 +130,12 @@ impl Worker {
         let queue_delay = self.get_queue_delay();
         self.ingress.queue_delay.advance_period(now);
         let pause = now - self.environment.turn.start_time;
-        self.environment.turn.advance_commit_clock(now);
-        (self.environment.turn.start_time, self.environment.turn.now) = (now, now);
+        let Environment { turn, view, .. } = &mut self.environment;
+        if view.cluster.is_some() && view.cluster_version < ClusterVersion::SECOND {
+            turn.agreed_clock.trust_host(now);
+        }
+        turn.advance_time(now);
+        turn.start_time = now;
         let network_delay = self.get_network_delay().max(pressure.network_delay);
         let unstable_bytes = self.environment.replication.get_unstable_bytes();
         self.environment.turn.pressure =
@@ -180,6 +186,14 @@ impl Worker {
     fn expire_timers(&mut self) -> Timestamp {
         let Environment { turn, peers, outbox, events, .. } = &mut self.environment;
         peers.check_peers(turn.now, &turn.settings, outbox);
+        let has_peers = || peers.iterate_responsive(turn.now).next().is_some();
+        if turn.agreed_clock.take_first_request(has_peers)
+            || turn.agreed_clock.take_sample_request(turn.now, &turn.settings)
+        {
+            for server in peers.iterate_responsive(turn.now) {
+                peers.send_ping(server, turn.now, outbox);
+            }
+        }
         if peers.take_change() {
             for server in peers.iterate_suspected(turn.now) {
                 events.broadcast_event(|| LocalEvent::Suspected(server));

@@ -12,6 +12,7 @@ use stampede_protocol::id::{Incarnation, ServerId};
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::routing::ServerInfo;
 use stampede_protocol::time::Timestamp;
+use stampede_protocol::wall_clock::ClockErrors;
 
 use super::slowness::Slowness;
 use super::{BASE_WEIGHT, Partition};
@@ -52,6 +53,7 @@ pub(crate) struct Server {
     pub activity: Activity,
     pub failover_count: u64,
     pub diagnostics: ServerDiagnostics,
+    pub clock_errors: Option<ClockErrors>,
     pub totals: Totals,
     /// The weight that it would have if the copies were as even as the zone rule allows.
     pub even_weight: i64,

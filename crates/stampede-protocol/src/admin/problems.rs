@@ -12,6 +12,7 @@ use super::status::{ClusterStatus, PartitionState, Problem, ServerState, ServerS
 use crate::control::ServerDiagnostics;
 use crate::error::ErrorCode;
 use crate::id::ServerId;
+use crate::wall_clock::ClockErrors;
 
 /// A kind of transaction is slow if its 99th percentile reaches this, and critically so if its median does.
 const SLOW_LATENCY_MS: f64 = 100.0;
@@ -23,12 +24,14 @@ pub(super) fn find_problems(
     status: &ClusterStatus,
     diagnostics: &BTreeMap<ServerId, ServerDiagnostics>,
     loading_servers: &BTreeMap<ServerId, LoadProgress>,
+    clock_errors: &BTreeMap<ServerId, ClockErrors>,
 ) -> Vec<Problem> {
     let checks =
         [check_availability, check_capacity, check_latency, check_copies, check_in_doubt_rows];
     let mut problems: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
     problems.extend(check_failures(status));
     problems.extend(check_reachability(status, diagnostics));
+    problems.extend(check_clocks(status, clock_errors));
     problems.splice(..0, check_loading(loading_servers));
     problems.sort_by_key(|problem| Reverse(problem.severity));
     problems
@@ -171,6 +174,47 @@ fn check_reachability(
         severity: Severity::Warning,
         summary: "a server accepts no connections".to_owned(),
         advice: format!("Peers cannot connect to {servers}. Check --advertise-host and firewalls."),
+    })
+}
+
+fn check_clocks(
+    status: &ClusterStatus,
+    clock_errors: &BTreeMap<ServerId, ClockErrors>,
+) -> impl Iterator<Item = Problem> {
+    let ClockErrors { host_offset_ms, peer_skew_ms, commit_lead_ms } =
+        clock_errors.values().copied().fold(ClockErrors::default(), ClockErrors::merge_errors);
+    let wrong_servers = list_servers(status, |server| {
+        clock_errors.get(&server.id).is_some_and(|errors| errors.host_offset_ms != 0)
+    });
+    let offset = wrong_servers.map(|servers| {
+        let direction = if host_offset_ms > 0 { "ahead" } else { "behind" };
+        (
+            format!("a wall clock is {} ms {direction}", host_offset_ms.unsigned_abs()),
+            format!(
+                "The time of the peers replaces the clock of {servers}. Synchronize the clocks."
+            ),
+        )
+    });
+    let skew = (peer_skew_ms > 0).then(|| {
+        (
+            format!("the wall clocks differ by {peer_skew_ms} ms"),
+            "No majority of the servers agrees on the time, so commit times are that inexact. \
+             Synchronize the clocks."
+                .to_owned(),
+        )
+    });
+    let lead = (commit_lead_ms > 0).then(|| {
+        (
+            format!("commit times are {} s ahead of the wall clocks", commit_lead_ms / 1000),
+            "The clocks were ahead, or are behind now. Commit times advance at half speed until they \
+             agree again. Until then, `--until` and `--as-of` need a commit time, not a wall-clock time."
+                .to_owned(),
+        )
+    });
+    [offset, skew, lead].into_iter().flatten().map(|(summary, advice)| Problem {
+        severity: Severity::Warning,
+        summary,
+        advice,
     })
 }
 

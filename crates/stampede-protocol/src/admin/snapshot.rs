@@ -23,6 +23,7 @@ use crate::limits::REPLICA_COUNT;
 use crate::peer::GrowthLimit;
 use crate::routing::{Route, RoutingTable, ServerInfo};
 use crate::standby::PassiveRole;
+use crate::wall_clock::ClockErrors;
 
 /// In a snapshot, a [`PartitionReport::failure`] with this id, which no move has, says why the repair
 /// cannot start.
@@ -84,6 +85,9 @@ pub struct ClusterSnapshot {
     /// The servers that get no primaries, because they were slow.
     #[serde(deserialize_with = "read_trailing_field")]
     pub demoted_servers: BTreeSet<ServerId>,
+    /// The [`ServerReport::clock_errors`] of each running server that has any.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub clock_errors: BTreeMap<ServerId, ClockErrors>,
 }
 
 /// What is known of one server.
@@ -120,7 +124,17 @@ impl ClusterSnapshot {
         let mut servers: BTreeMap<_, _> =
             routing.servers.into_iter().map(|(id, info)| (id, to_server(info))).collect();
         let mut partition_reports = Vec::new();
-        for ServerReport { info, workers, activity, failover_count, diagnostics, .. } in reports {
+        for ServerReport {
+            info,
+            workers,
+            activity,
+            failover_count,
+            diagnostics,
+            clock_errors,
+            ..
+        } in reports
+        {
+            snapshot.clock_errors.extend(clock_errors.map(|errors| (info.id, errors)));
             snapshot.diagnostics.insert(info.id, diagnostics);
             snapshot.activity.merge_activity(&activity);
             snapshot.failover_counts.insert(info.id, failover_count);
@@ -200,7 +214,8 @@ impl ClusterSnapshot {
             problems: Vec::new(),
             headroom,
         };
-        let problems = find_problems(&status, &self.diagnostics, &self.loading_servers);
+        let problems =
+            find_problems(&status, &self.diagnostics, &self.loading_servers, &self.clock_errors);
         ClusterStatus { problems: fence_problem.into_iter().chain(problems).collect(), ..status }
     }
 }

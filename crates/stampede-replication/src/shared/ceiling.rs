@@ -50,7 +50,10 @@ impl ClockCeiling {
     /// Returns the time until the commit clock passes the replayed ceiling (R69). All results end within one
     /// [`CEILING_LEAD`], even if the wall clock is wrong.
     pub(crate) fn compute_restart_delay(&mut self, turn: &Turn) -> Duration {
-        let lead_ns = self.replayed.0.saturating_sub(turn.commit_clock.get_latest().0);
+        // The commit clock of a new process follows no wall clock yet (R70).
+        let clock =
+            turn.commit_clock.get_latest().max(CommitTimestamp::from_unix_time(turn.unix_time));
+        let lead_ns = self.replayed.0.saturating_sub(clock.0);
         let lead = Duration::from_nanos(lead_ns).min(CEILING_LEAD);
         *self.replayed_expiry.get_or_insert(turn.now + lead) - turn.now
     }

@@ -89,7 +89,7 @@ impl WorkerIo {
     fn handle_mailbox(&mut self, core: &mut Worker) {
         for _ in 0..MAX_TURN_MESSAGE_COUNT {
             let Some(message) = self.mailbox.receive() else { return };
-            core.advance_time(self.state.read_clock());
+            advance_time(core, &self.state);
             match message {
                 Message::Local(batch) => core.handle_local(batch),
                 Message::Synced(report) => core.handle_synced(report),
@@ -130,11 +130,18 @@ impl WorkerIo {
     /// Reads at most `max_bytes` from the next connection of `queue`. Returns how many it read.
     fn read_connection(&mut self, queue: ReadQueue, max_bytes: usize, core: &mut Worker) -> usize {
         let consume = |origin, delay, input: &[u8]| {
-            core.advance_time(self.state.read_clock());
+            advance_time(core, &self.state);
             core.handle_frames(origin, delay, input)
         };
         self.network.connections.read_next(queue, max_bytes, self.now, consume)
     }
+}
+
+/// Passes both clocks to `core`, for the input that was just received.
+#[inline]
+fn advance_time(core: &mut Worker, state: &ServerState) {
+    core.set_unix_time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+    core.advance_time(state.read_clock());
 }
 
 impl TurnIo for WorkerIo {

@@ -20,6 +20,7 @@ use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{Execute, TransactionRequest};
 
+use super::clock_steps::ClockSteps;
 use crate::options::choose_value;
 use crate::{Body, Direction, DiskCondition, DiskDamage, DiskSnapshot, Node, Simulation, Verdict};
 
@@ -106,6 +107,7 @@ pub struct FaultInjector {
     /// Whether `damaged_server` replaces a server that partitions may still have as a member.
     is_replacing: bool,
     snapshots: BTreeMap<ServerId, DiskSnapshot>,
+    clock_steps: ClockSteps,
 }
 
 impl FaultInjector {
@@ -124,6 +126,7 @@ impl FaultInjector {
             damaged_server: None,
             is_replacing: false,
             snapshots: BTreeMap::new(),
+            clock_steps: ClockSteps::new(seed),
         }
     }
 
@@ -141,8 +144,10 @@ impl FaultInjector {
             }
             let faults = self.faults.choose_weighted(&mut self.rng, |(_, weight)| *weight);
             let (fault, _) = *faults.expect("a fault is enabled");
+            self.clock_steps.step_clock(simulation);
             self.inject_fault(fault, server, simulation);
         }
+        self.clock_steps.correct_clock(simulation);
         self.repairs.into_iter().for_each(|(_, repair)| repair(simulation));
         if let Some(damaged_server) = self.damaged_server {
             simulation.recover_from_lost_disk(damaged_server);

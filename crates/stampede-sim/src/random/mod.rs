@@ -1,6 +1,7 @@
 //! One random run, determined by its seed.
 
 mod batch;
+mod clock_steps;
 mod commands;
 mod faults;
 

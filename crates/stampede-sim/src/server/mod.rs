@@ -127,6 +127,11 @@ impl Server {
         threads.for_each(|thread| thread.wall_clock_offset_us = offset_us);
     }
 
+    pub fn set_max_clock_offset(&mut self, max_offset: Duration) {
+        let threads = self.process.iter_mut().flat_map(|process| &mut process.threads);
+        threads.for_each(|thread| thread.worker.set_max_clock_offset(max_offset));
+    }
+
     /// Replays the data directory and starts a new process, unless its release refuses the directory.
     pub fn start_process(&mut self, seeds: Vec<ServerId>, options: &Options, io: &mut Io) {
         let id = self.info.id;

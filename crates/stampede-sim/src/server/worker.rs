@@ -114,15 +114,18 @@ impl WorkerThread {
         let to_process_time = |time: Timestamp| Timestamp(time.0 - origin.0) + skew;
         let start = self.interrupted_turn_start.take().unwrap_or(now);
         let start_time = to_process_time(start);
-        let unix_us =
-            (WALL_CLOCK_ORIGIN_US + start.0).saturating_add_signed(self.wall_clock_offset_us);
-        self.worker.set_unix_time(Duration::from_micros(unix_us));
+        let [start_unix_time, unix_time] = [start, now].map(|time| {
+            let unix_us = WALL_CLOCK_ORIGIN_US + time.0;
+            Duration::from_micros(unix_us.saturating_add_signed(self.wall_clock_offset_us))
+        });
+        self.worker.set_unix_time(start_unix_time);
         if let Some(stalled_since) = self.stalled_since.take() {
             self.worker.record_stall(now - stalled_since);
         }
         self.idle_time += now - self.busy_until;
         let mut turn_io = SimulatedIo {
             process_time: to_process_time(now),
+            unix_time,
             inputs: &mut self.inputs,
             client_inputs: &mut self.client_inputs,
             connections: &mut self.connections,
@@ -220,6 +223,7 @@ pub(super) struct TurnOutput {
 struct SimulatedIo<'a> {
     /// The present on the worker's clock.
     process_time: Timestamp,
+    unix_time: Duration,
     inputs: &'a mut InputQueue,
     client_inputs: &'a mut InputQueue,
     connections: &'a mut Connections,
@@ -233,6 +237,7 @@ struct SimulatedIo<'a> {
 impl SimulatedIo<'_> {
     fn handle_input(&mut self, worker: &mut Worker, arrival_time: Timestamp, input: Input) {
         let delay = self.io.scheduler.now - arrival_time;
+        worker.set_unix_time(self.unix_time);
         worker.advance_time(self.process_time);
         match input {
             Input::Packet(socket, packet) => {

@@ -202,8 +202,16 @@ impl Simulation {
         }
     }
 
-    /// Sets the wall clock of `server` ahead by `offset_us`, also for its later processes.
+    /// Like [`Self::step_wall_clock`], but from now on every server adopts the clock of its host, whatever its peers
+    /// show. Safety must not depend on R70.
     pub fn set_wall_clock_offset(&mut self, server: ServerId, offset_us: i64) {
+        self.options.settings.max_clock_offset = Duration::MAX;
+        self.servers.iter_mut().for_each(|server| server.set_max_clock_offset(Duration::MAX));
+        self.step_wall_clock(server, offset_us);
+    }
+
+    /// Sets the wall clock of `server` ahead by `offset_us`, also for its later processes.
+    pub fn step_wall_clock(&mut self, server: ServerId, offset_us: i64) {
         info!(time_us = self.get_time().0, offset_us, "set the wall clock of server {server}");
         self.servers[get_index(server)].set_wall_clock_offset(offset_us);
     }

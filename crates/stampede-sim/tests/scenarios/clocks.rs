@@ -1,6 +1,7 @@
-//! Row expiry and the retention of outcomes follow monotonic time. The only wall clock is that of a
-//! client, such as a server's HTTP API, and it only sets priorities.
+//! Row expiry and the retention of outcomes follow monotonic time. The wall clock of a client, such as a
+//! server's HTTP API, only sets priorities.
 
+mod agreed_time;
 mod interrupted_turns;
 
 use std::time::Duration;

@@ -44,15 +44,11 @@ pub(super) fn check_deadline(context: &Context, deadline: Option<Timestamp>) -> 
     Err(Error::new(ErrorCode::Timeout, message))
 }
 
-/// Returns whether a request of `principal` must wait, because its `min_timestamp` would move everyone's commit
+/// Returns whether a request must wait, because its `min_timestamp` would move everyone's commit
 /// times ahead. Cuts then fetch the clocks of the other servers, so the wait is short if one has issued it.
 #[inline]
-pub fn must_await_timestamp(
-    turn: &mut Turn,
-    principal: Principal,
-    min_timestamp: CommitTimestamp,
-) -> bool {
-    if principal.has_all_actions() || min_timestamp <= turn.commit_clock.get_latest() {
+pub fn must_await_timestamp(turn: &mut Turn, min_timestamp: CommitTimestamp) -> bool {
+    if min_timestamp <= turn.commit_clock.get_latest() {
         return false;
     }
     let limit = turn

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use stampede_protocol::admin::ClusterPlan;
 use stampede_protocol::cluster_version::ClusterVersion;
@@ -25,13 +24,8 @@ impl Worker {
         self.environment.view.expected_cluster_name = name;
     }
 
-    /// Tells the worker how to date the cluster's creation, and whether its data is being upgraded.
-    pub fn set_history_sources(
-        &mut self,
-        read_unix_time: fn() -> Duration,
-        has_format_3_segments: bool,
-    ) {
-        self.environment.view.read_unix_time = Some(read_unix_time);
+    /// Tells the worker whether its data is being upgraded.
+    pub fn set_history_sources(&mut self, has_format_3_segments: bool) {
         self.environment.view.has_format_3_segments = has_format_3_segments;
     }
 }

@@ -10,6 +10,7 @@ use stampede_protocol::control::{PartitionLoad, WorkerLoad, WorkerReport};
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::time::Timestamp;
+use stampede_protocol::wall_clock::ClockErrors;
 
 use super::AgentContext;
 use super::commands::CommandLog;
@@ -81,6 +82,7 @@ pub(crate) struct WorkerSample {
     pub schedule_rates: Vec<(PartitionId, f32)>,
     /// The work rate that the worker's primaries cause on one follower each.
     pub follower_rate: f32,
+    pub clock_errors: ClockErrors,
 }
 
 /// The part of a [`WorkerSample`] that the visited partitions have contributed.
@@ -264,6 +266,7 @@ impl WorkerMeter {
             failover_count: failover_count.unwrap_or(0),
             schedule_rates,
             follower_rate,
+            clock_errors: environment.turn.measure_clock_errors(),
         }
     }
 }

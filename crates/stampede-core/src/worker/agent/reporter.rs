@@ -20,6 +20,7 @@ use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::time::Timestamp;
+use stampede_protocol::wall_clock::ClockErrors;
 
 use super::addresses::{self, AddressExchange};
 use super::meter::WorkerSample;
@@ -66,6 +67,7 @@ struct Collection {
     workers: Vec<WorkerReport>,
     schedule_rates: Vec<(PartitionId, f32)>,
     follower_rate: f32,
+    clock_errors: ClockErrors,
     deadline: Timestamp,
 }
 
@@ -183,7 +185,14 @@ impl Reporter {
     pub fn add_load(
         &mut self,
         collection_number: u64,
-        WorkerSample { report, activity, failover_count, schedule_rates, follower_rate }: WorkerSample,
+        WorkerSample {
+            report,
+            activity,
+            failover_count,
+            schedule_rates,
+            follower_rate,
+            clock_errors,
+        }: WorkerSample,
         environment: &mut Environment,
     ) {
         self.activity.merge_activity(&activity);
@@ -194,6 +203,7 @@ impl Reporter {
             collection.workers.push(report);
             collection.schedule_rates.extend(schedule_rates);
             collection.follower_rate += follower_rate;
+            collection.clock_errors = collection.clock_errors.merge_errors(clock_errors);
             if collection.workers.len() == usize::from(environment.view.info.worker_count) {
                 self.send_report(environment);
             }
@@ -309,6 +319,7 @@ impl Reporter {
             workers: Vec::new(),
             schedule_rates: Vec::new(),
             follower_rate: 0.0,
+            clock_errors: ClockErrors::default(),
             deadline: now + COLLECTION_TIMEOUT,
         });
         self.last_report_at = now;
@@ -323,7 +334,7 @@ impl Reporter {
 
     #[cold]
     fn send_report(&mut self, environment: &mut Environment) {
-        let Some(Collection { mut workers, schedule_rates, follower_rate, .. }) =
+        let Some(Collection { mut workers, schedule_rates, follower_rate, clock_errors, .. }) =
             self.collection.take()
         else {
             return;
@@ -362,6 +373,7 @@ impl Reporter {
             versions: environment.get_versions(),
             release: env!("CARGO_PKG_VERSION").to_owned(),
             follower_share: follower_rate / request_rate.max(1.0),
+            clock_errors: (clock_errors != ClockErrors::default()).then_some(clock_errors),
         });
         for (client, request_id) in self.readers.drain(..) {
             let mut report = report.clone();

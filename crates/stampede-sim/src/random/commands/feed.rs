@@ -158,6 +158,7 @@ mod tests {
             options.network.jitter = Duration::from_millis(2);
             options.max_wall_clock_skew =
                 Duration::from_millis([0, 20, 3_600_000][seed as usize % 3]);
+            options.settings.max_clock_offset = Duration::MAX;
             consume_feed(&mut Race::new(
                 &mut Simulation::new(options),
                 SmallRng::seed_from_u64(seed),

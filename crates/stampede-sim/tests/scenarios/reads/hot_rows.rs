@@ -91,7 +91,10 @@ fn assert_transfers_are_unaffected(options: Options, consistency: Consistency) {
 }
 
 fn create_skewed_options(seed: u64) -> Options {
-    Options { max_wall_clock_skew: Duration::from_secs(1), ..Options::new(seed, 5) }
+    let mut options =
+        Options { max_wall_clock_skew: Duration::from_secs(1), ..Options::new(seed, 5) };
+    options.settings.max_clock_offset = Duration::MAX;
+    options
 }
 
 #[test]

@@ -195,6 +195,7 @@ fn both_read_levels_keep_their_promises_on_hot_rows() {
     for (seed, skew_ms) in [(1, 3), (2, 50), (3, 2000), (4, 3_600_000)] {
         let mut options = Options { partition_count: 8, client_count: 8, ..Options::new(seed, 6) };
         (options.max_wall_clock_skew, options.network.jitter) = (to_millis(skew_ms), to_millis(1));
+        options.settings.max_clock_offset = Duration::MAX;
         let mut simulation = create_cluster(options);
         simulation.start_workload(WorkloadOptions {
             interval: Duration::from_micros(400),

@@ -1,0 +1,122 @@
+use super::*;
+
+const ORIGIN_US: i64 = 1_800_000_000_000_000;
+const HOUR_MS: i64 = 3_600_000;
+const ROUND_TRIP: Duration = Duration::from_micros(200);
+
+/// One worker, whose monotonic clock is correct.
+#[derive(Default)]
+struct Fixture {
+    clock: AgreedClock,
+    now: Timestamp,
+    host_error_ms: i64,
+}
+
+impl Fixture {
+    fn with_agreement() -> Self {
+        let mut fixture = Self::default();
+        fixture.receive_pongs(&[(1, 0), (2, 0)]);
+        fixture
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        let host_us = ORIGIN_US + self.now.0 as i64 + self.host_error_ms * 1000;
+        self.clock.set_host_time(Duration::from_micros(host_us as u64));
+    }
+
+    /// Each of `pongs` is a server without an agreed time, and the error of its clock in ms.
+    fn receive_pongs(&mut self, pongs: &[(u32, i64)]) {
+        let sent_at = self.now;
+        self.advance_time(ROUND_TRIP);
+        for &(server, error_ms) in pongs {
+            let host_us = ORIGIN_US + sent_at.0 as i64 + 100 + error_ms * 1000;
+            let reading = (ServerId(server), WallClockReading { host_us, correction_us: None });
+            self.clock.record_sample(reading, sent_at, self.now, &Settings::default());
+        }
+    }
+
+    /// Returns the error of the agreed time, rounded to ms.
+    fn measure_error_ms(&mut self) -> i64 {
+        self.advance_time(Duration::ZERO);
+        let unix_us = self.clock.get_unix_time(self.now, &Settings::default()).as_micros() as i64;
+        (unix_us - ORIGIN_US - self.now.0 as i64 + 500).div_euclid(1000)
+    }
+}
+
+#[test]
+fn step_of_the_host_is_reported_and_not_adopted() {
+    for error_ms in [11, -11, HOUR_MS, -HOUR_MS, 300 * 365 * 24 * HOUR_MS] {
+        let mut fixture = Fixture { host_error_ms: error_ms, ..Fixture::with_agreement() };
+        assert_eq!(fixture.measure_error_ms(), 0, "error_ms={error_ms}");
+        assert!(fixture.clock.take_sample_request(fixture.now, &Settings::default()));
+        fixture.receive_pongs(&[(1, 0), (2, 0)]);
+        assert_eq!(fixture.measure_error_ms(), 0, "error_ms={error_ms}");
+        let errors = fixture.clock.measure_errors(fixture.now, &Settings::default());
+        assert!(errors.host_offset_ms.abs() >= 11, "error_ms={error_ms}: {errors:?}");
+    }
+}
+
+#[test]
+fn step_of_a_majority_is_adopted_after_two_rounds_of_pings() {
+    for host_error_ms in [0, HOUR_MS] {
+        let mut fixture = Fixture { host_error_ms, ..Fixture::with_agreement() };
+        fixture.receive_pongs(&[(1, HOUR_MS), (2, HOUR_MS)]);
+        assert_eq!(fixture.measure_error_ms(), 0);
+        assert!(fixture.clock.take_sample_request(fixture.now, &Settings::default()));
+        fixture.receive_pongs(&[(1, HOUR_MS), (2, HOUR_MS)]);
+        assert_eq!(fixture.measure_error_ms(), HOUR_MS);
+    }
+}
+
+#[test]
+fn consecutive_errors_of_two_clocks_are_no_majority() {
+    let mut fixture = Fixture::with_agreement();
+    fixture.receive_pongs(&[(1, HOUR_MS)]);
+    fixture.host_error_ms = HOUR_MS;
+    for pongs in [(2, 0), (2, 0), (1, 0)] {
+        fixture.receive_pongs(&[pongs]);
+        assert_eq!(fixture.measure_error_ms(), 0);
+    }
+}
+
+#[test]
+fn tie_keeps_the_agreed_time() {
+    for (host_error_ms, peer_error_ms) in [(HOUR_MS, 0), (-HOUR_MS, 0), (0, HOUR_MS), (0, -HOUR_MS)]
+    {
+        let mut fixture = Fixture { host_error_ms, ..Fixture::with_agreement() };
+        for _ in 0..10 {
+            fixture.advance_time(Duration::from_secs(1));
+            fixture.receive_pongs(&[(1, peer_error_ms)]);
+            assert_eq!(fixture.measure_error_ms(), 0);
+        }
+    }
+}
+
+#[test]
+fn first_agreement_awaits_a_third_clock_or_a_timeout() {
+    let mut fixture = Fixture { host_error_ms: -HOUR_MS, ..Fixture::default() };
+    fixture.receive_pongs(&[(1, 0)]);
+    assert!(!fixture.clock.has_agreement());
+    fixture.receive_pongs(&[(2, 0)]);
+    assert_eq!((fixture.clock.has_agreement(), fixture.measure_error_ms()), (true, 0));
+
+    let mut fixture = Fixture { host_error_ms: HOUR_MS, ..Fixture::default() };
+    fixture.receive_pongs(&[(1, 0)]);
+    fixture.advance_time(Settings::default().failure_timeout);
+    fixture.receive_pongs(&[(1, 0)]);
+    assert_eq!((fixture.clock.has_agreement(), fixture.measure_error_ms()), (true, 0));
+}
+
+#[test]
+fn late_pongs_contradict_no_clock() {
+    let mut fixture = Fixture::default();
+    fixture.advance_time(Duration::from_secs(3));
+    for server in [1, 2, 1, 2].map(ServerId) {
+        let reading = WallClockReading { host_us: ORIGIN_US + 100, correction_us: Some(0) };
+        let settings = &Settings::default();
+        fixture.clock.record_sample((server, reading), Timestamp(0), fixture.now, settings);
+        assert_eq!(fixture.measure_error_ms(), 0);
+        assert_eq!(fixture.clock.measure_errors(fixture.now, settings), ClockErrors::default());
+    }
+}
