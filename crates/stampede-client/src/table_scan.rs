@@ -281,7 +281,11 @@ impl Client {
         cursor: Option<&[u8]>,
         mut max_concurrency: usize,
     ) -> Result<TablePage, Error> {
-        let partition_count = self.get_partition_count().await?;
+        // During an outage the client is not ready, and the pages wait for longer than that check does.
+        let partition_count = match self.get_known_partition_count().await? {
+            0 => self.get_partition_count().await?,
+            partition_count => partition_count,
+        };
         let (mut partition, mut partition_cursor) = match cursor.map(<[u8]>::split_first_chunk) {
             None => (segment.index, Vec::new()),
             Some(Some((&number, remainder)))
