@@ -43,7 +43,8 @@ pub(crate) async fn scan_table(
     principal.authorize_operations(query.get_check().as_bytes())?;
     let mut charge = account.create_charge();
     charge.try_resize(SCAN_CHARGE_BYTES)?;
-    let page = gateway.client.read_table_page(&query, segment, cursor.as_deref()).await?;
+    let client = gateway.clients.get_client(principal, false)?;
+    let page = client.read_table_page(&query, segment, cursor.as_deref()).await?;
     let page_bytes: usize = page.rows.iter().map(|row| row.row.to_ref().as_bytes().len()).sum();
     if PAGE_CHARGE_FACTOR * page_bytes > SCAN_CHARGE_BYTES {
         charge.try_resize(PAGE_CHARGE_FACTOR * page_bytes)?;
@@ -87,7 +88,8 @@ pub(crate) async fn read_feed(
         charge.resize(0);
         Ok(())
     };
-    let page = request.read_page(&gateway.client, reserve_bytes).await?;
+    let page =
+        request.read_page(gateway.clients.get_client(principal, false)?, reserve_bytes).await?;
     Ok(run_blocking(move || create_charged_response(&FeedReadResponse::from(&page), charge)).await)
 }
 

@@ -8,6 +8,7 @@ mod access;
 mod body;
 mod budget;
 mod bulk_reads;
+mod client_pool;
 mod cluster;
 mod connections;
 mod dashboard;
@@ -52,13 +53,17 @@ pub struct HttpOptions {
     pub event_loops: Vec<Arc<EventLoop>>,
     /// The largest number of connections. A further one replaces an idle one, or is refused.
     pub max_connection_count: usize,
+    /// The largest number of cluster clients of each loop: 1, or an even number.
+    pub max_client_count: usize,
     /// The memory for large requests and responses.
     pub max_buffered_bytes: usize,
 }
 
 /// The state that the requests of one thread share.
 struct Gateway {
+    /// For the requests that return no rows.
     client: Client,
+    clients: client_pool::ClientPool,
     policy: access::AccessPolicy,
     event_loop: Arc<EventLoop>,
     monitor: Arc<dyn Monitor>,

@@ -1,4 +1,4 @@
-//! One thread of the gateway: an event loop with its own connections and its own cluster client, so
+//! One thread of the gateway: an event loop with its own connections and its own cluster clients, so
 //! that a request wakes no other thread of the gateway.
 
 use std::convert::Infallible;
@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::access::AccessPolicy;
 use crate::budget::{Account, MemoryBudget};
+use crate::client_pool::ClientPool;
 use crate::connections::Registration;
 use crate::response::ApiError;
 use crate::routes::Dispatcher;
@@ -88,8 +89,11 @@ impl ConnectionService {
     ) -> io::Result<Self> {
         let _context = event_loop.handle.enter();
         let credentials = &options.credentials;
+        let client_options = options.client_options.clone();
+        let client = Client::new(client_options.clone()).map_err(io::Error::other)?;
         let gateway = Gateway {
-            client: Client::new(options.client_options.clone()).map_err(io::Error::other)?,
+            clients: ClientPool::new(client.clone(), client_options, options.max_client_count),
+            client,
             policy: AccessPolicy::new(credentials.clone(), options.listener.local_addr()?.ip()),
             event_loop: Arc::clone(event_loop),
             monitor: Arc::clone(&options.monitor),

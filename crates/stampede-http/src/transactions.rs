@@ -57,9 +57,10 @@ pub(crate) async fn execute_transaction(
     let is_large = charge.is_some();
     let execution = async move {
         let _charge = charge;
-        let result = gateway.client.execute_since(&transaction, &options, started_at).await;
+        let client = gateway.clients.get_client(principal, transaction.can_write())?;
+        let result = client.execute_since(&transaction, &options, started_at).await;
         if result.as_ref().is_err_and(|failure| failure.is_retryable()) {
-            Box::pin(check_key_expiry(&gateway.client, &options)).await?;
+            Box::pin(check_key_expiry(client, &options)).await?;
         }
         Ok(create_commit_response(result?, transaction, &account).await?)
     };
@@ -132,7 +133,7 @@ pub(crate) async fn query_status(
         let body = JsonBody::from_request(request, &gateway).await?;
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
         principal.check_key_retention(query.key_retention_ms.unwrap_or_default())?;
-        let mut status = query.query_status(&gateway.client).await?;
+        let mut status = query.query_status(gateway.clients.get_client(principal, true)?).await?;
         if let Status::Aborted { error, .. } = &mut status {
             principal.redact_error(error);
         }

@@ -16,6 +16,10 @@ const MIN_SHARED_DESCRIPTOR_COUNT: u64 = 30;
 const PROCESS_DESCRIPTOR_COUNT: u64 = 56;
 /// The poll, ring and event loop of a worker, and its connections to its own peers and gateway.
 const WORKER_DESCRIPTOR_COUNT: u64 = 17;
+/// A gateway loop gets one cluster client for this many descriptors of its worker. Their connections
+/// then take a quarter of the limit among 64 servers.
+const DESCRIPTORS_PER_GATEWAY_CLIENT: u64 = 512;
+const MAX_GATEWAY_CLIENT_COUNT: u64 = 16;
 const MIN_SERVER_COUNT: usize = 3;
 const MAX_HANDSHAKE_COUNT: u64 = 4096;
 /// The memory limit divided by this is the budget of large HTTP requests and responses.
@@ -37,21 +41,30 @@ pub(crate) struct Budgets {
     pub max_handshake_count: usize,
     pub max_http_connection_count: usize,
     pub max_http_buffered_bytes: usize,
+    /// The most cluster clients of each gateway loop, a power of two.
+    pub gateway_client_count: usize,
 }
 
-/// Returns the descriptors that a server needs without clients. Each gateway loop of each server
+/// Returns the descriptors that a server needs without clients. Each client of each server's gateway
 /// connects to every server, and each peer may have a connection for heartbeats.
-fn count_own_descriptors(worker_count: u16, server_count: usize) -> u64 {
+fn count_own_descriptors(
+    worker_count: u16,
+    gateway_client_count: usize,
+    server_count: usize,
+) -> u64 {
     let (worker_count, server_count) = (u64::from(worker_count), server_count as u64);
     PROCESS_DESCRIPTOR_COUNT
         + worker_count * WORKER_DESCRIPTOR_COUNT
-        + server_count * (2 * (worker_count + 1) + 1)
+        + server_count * (2 * (worker_count * gateway_client_count as u64 + 1) + 1)
 }
 
 impl Budgets {
     pub fn new(options: &ServerOptions, descriptor_limit: u64) -> Result<Self, ServerError> {
         let worker_count = options.worker_count;
-        let own_count = count_own_descriptors(worker_count, MIN_SERVER_COUNT);
+        let affordable_count =
+            descriptor_limit / (u64::from(worker_count.max(1)) * DESCRIPTORS_PER_GATEWAY_CLIENT);
+        let gateway_client_count = 1 << affordable_count.clamp(1, MAX_GATEWAY_CLIENT_COUNT).ilog2();
+        let own_count = count_own_descriptors(worker_count, gateway_client_count, MIN_SERVER_COUNT);
         let min_limit = own_count + MIN_SHARED_DESCRIPTOR_COUNT;
         if descriptor_limit < min_limit {
             return Err(ServerError::InvalidOptions(format!(
@@ -80,12 +93,14 @@ impl Budgets {
             max_handshake_count,
             max_http_connection_count,
             max_http_buffered_bytes: buffered_bytes as usize,
+            gateway_client_count,
         })
     }
 
     /// Returns the number of client connections that fit in a cluster of `server_count` servers.
     pub fn compute_client_limit(&self, server_count: usize) -> usize {
-        let own_count = count_own_descriptors(self.worker_count, server_count);
+        let own_count =
+            count_own_descriptors(self.worker_count, self.gateway_client_count, server_count);
         self.max_client_count
             .min(self.available_descriptor_count.saturating_sub(own_count) as usize)
     }

@@ -72,6 +72,7 @@ impl HttpService {
             monitor: monitor.clone(),
             event_loops: event_loops.clone(),
             max_connection_count: budgets.max_http_connection_count,
+            max_client_count: budgets.gateway_client_count,
             max_buffered_bytes: budgets.max_http_buffered_bytes,
         };
         let (stop_sender, stop_receiver) = oneshot::channel();
