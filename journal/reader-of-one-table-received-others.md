@@ -19,5 +19,13 @@ because a server of 0.2.0 sent the completions of decisions that the image lacke
 
 **Rejected.** A cursor with only the hash of the other group would need a cluster version, and rejecting positions in other tables would end the scans of 0.2.0.
 
-**What remains.** Whether an addition overflows depends on the stored value, so a principal with `add` can find that value in 64 requests, although each that succeeds changes the row.
-A bound on the operand does not prevent it, because additions accumulate. The manual already says that a write reveals whether it could apply.
+**What remains: `add` reveals its field.** A principal with only `add` finds a value in 63 transactions, each of which adds an amount and subtracts it again
+(`principal_that_only_adds_cannot_find_the_value_of_a_field`, an expected failure). No fix is possible while all of these hold:
+
+1. An integer is bounded.
+2. An addition that is reported as committed applies exactly. Saturating, wrapping or dropping it would be a wrong answer.
+3. A caller learns whether its transaction has committed.
+4. The grant permits any sum of additions.
+
+By 4 the caller can add until the sum passes the bound. By 1 and 2 that addition cannot commit, and by 3 the caller sees which one it was. A bound on the operand only raises the number of requests,
+and breaks honest ones. Giving up 4 takes a stored quota for each principal and row, and even that reveals a value near the bound. The manual says to grant `add` only for fields that the principal may know.

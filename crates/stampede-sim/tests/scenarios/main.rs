@@ -28,6 +28,7 @@ mod outcomes;
 mod packet_cost;
 mod partial_partitions;
 mod placement;
+mod principals;
 mod random;
 mod reads;
 mod restarts;

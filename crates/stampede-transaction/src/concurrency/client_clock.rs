@@ -31,9 +31,22 @@ pub(crate) struct ClientClock {
 }
 
 impl ClientClock {
+    /// Like [`Self::convert_priority`], within the age that the principal may claim for `operations`.
+    #[inline]
+    pub fn admit_priority(
+        &mut self,
+        client: ClientHandle,
+        (priority, age_ms): (Priority, u32),
+        operations: &[u8],
+        now: Timestamp,
+    ) -> Priority {
+        let priority = self.convert_priority(client, priority, age_ms, now);
+        client.principal.limit_priority(priority, operations, self.get_present(now))
+    }
+
     /// Records `priority` of `client`, and returns the priority of the same age on the median clock.
     #[inline]
-    pub fn convert_priority(
+    fn convert_priority(
         &mut self,
         client: ClientHandle,
         priority: Priority,

@@ -762,10 +762,10 @@ impl Coordinator {
         let Some(slot) = self.attempts.get_next_slot() else {
             return Err(create_overload_error(context, "too many transactions are in progress"));
         };
-        let mut priority = context.policies.client_clock.convert_priority(
+        let mut priority = context.policies.client_clock.admit_priority(
             caller.client,
-            execute.priority,
-            execute.age_ms,
+            (execute.priority, execute.age_ms),
+            operations,
             context.now,
         );
         let order = phase.compute_order(context, priority, reservation, runs.has_writes());

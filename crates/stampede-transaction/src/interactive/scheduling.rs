@@ -47,8 +47,12 @@ pub(super) fn handle_schedule(
     if rows.is_empty() {
         scheduler.granted_callers.push(caller);
     } else {
-        let priority =
-            context.policies.client_clock.convert_priority(caller.client, priority, age_ms, now);
+        let priority = context.policies.client_clock.admit_priority(
+            caller.client,
+            (priority, age_ms),
+            operations,
+            now,
+        );
         // The other half is for the answer, by which the client tells a queue from an outage.
         let deadline = now + Duration::from_millis(timeout_ms.into()) / 2;
         let turn = &mut *context.messenger.turn;
