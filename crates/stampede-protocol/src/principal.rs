@@ -2,6 +2,8 @@
 
 mod audit_log;
 mod checks;
+#[cfg(test)]
+mod decisions;
 mod keys;
 mod redaction;
 #[cfg(test)]

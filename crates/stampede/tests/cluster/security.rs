@@ -3,6 +3,7 @@
 mod callbacks;
 mod clear_text;
 mod expiry;
+mod http_routes;
 mod principals;
 mod proxy;
 mod readers;
