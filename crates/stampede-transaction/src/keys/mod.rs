@@ -3,6 +3,7 @@
 //! Keys expire on the partition's clock, like other rows, and the [floor](KeyFloor) follows their deletion.
 //! A wall clock can only add refusals, except that it dates a loss for the keys that name no lineage.
 
+mod old_cancellations;
 mod status;
 
 use stampede_execution::key_lifetime::{
@@ -25,6 +26,7 @@ use stampede_replication::RECOVERY_GROUP;
 use stampede_state::PackedKey;
 use stampede_store::Key;
 
+use self::old_cancellations::store_old_answers;
 use self::status::is_cancelled;
 pub(crate) use self::status::{get_partition_horizon, inspect_key, read_key, settle_key};
 use crate::bulk_requests::hold_value;
@@ -244,6 +246,7 @@ pub(crate) fn apply_due_steps(context: &mut Context) {
 pub(crate) fn update_floor(context: &mut Context) {
     if read_metadata::<()>(context.primary.get_state(), KEY_FLOOR_GROUP).is_none() {
         *context.service.key_floor = create_floor(context);
+        store_old_answers(context);
     }
     let retention_ms = context.messenger.turn.settings.key_retention.as_millis() as u64;
     let (clock_ms, floor) = (context.get_clock_ms(), &mut context.service.key_floor);
