@@ -31,7 +31,7 @@ five of five queries said `aborted`, and five of five resends committed again. B
 | Mark new exports, by a field or the order of fields | 0.1.0 refuses unknown fields, and exports of both versions could no longer be compared as text |
 | **Refuse the UUIDs of the minute after the file's last change, if it has the form of an export and the cluster has no rows** | Such a cluster has no checkouts to stop, and a file that is a minute old costs nothing |
 
-The ten keys are now `expired`. A file that was rewritten into another form, or goes into a cluster with rows, is still protected only for UUIDs that were at most 0.5 s ahead.
+The ten keys are now `expired`. Version 0.3.0 also covers [a reformatted export and a cluster with rows](import-reported-keys-of-its-source-as-aborted.md).
 
 ## A cursor of another continuation
 

@@ -60,11 +60,13 @@ def main() -> tuple[bool, str]:
     source.destroy_cluster()
 
     empty_target.check_command("import", path if IS_CONTROL else convert_export(path))
+    assert time.time() < key_time - 1, f"the import took longer than {CLOCK_SKEW_S=}"
     if not IS_CONTROL:
         used_target.commit_transaction(OTHER_WRITE)
+    assert time.time() < key_time - 5, "the second import would start too late"
+    # Beside rows, the import waits until the export is a minute old.
     used_target.check_command("import", path)
-    assert time.time() < key_time - 1, f"the imports took longer than {CLOCK_SKEW_S=}"
-    time.sleep(key_time - time.time())
+    time.sleep(max(0, key_time - time.time()))
     results = {
         "converted export": check_keys(empty_target, keys),
         "target with rows": check_keys(used_target, keys),

@@ -132,7 +132,7 @@ async fn expire_earlier_keys(
 }
 
 /// States that the cluster whose export is about to fill this one may still commit (R67). Returns whether any
-/// partition has ignored that, because it has rows.
+/// partition has ignored that, because it has rows and the caller is no administrator.
 pub async fn record_source(client: &Client) -> Result<bool, BackupError> {
     let partitions = (0..client.get_partition_count().await?).map(PartitionId);
     query_any_primary(client, partitions, TransactionRequest::RecordSource).await

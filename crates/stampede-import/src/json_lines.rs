@@ -35,7 +35,9 @@ impl<R: Read> JsonLinesReader<R> {
             }
             ImportError::at_line(self.line, message)
         })?;
-        self.is_export.get_or_insert_with(|| has_export_form(text));
+        self.is_export.get_or_insert_with(|| {
+            has_export_form(text) || parsed.sort_key.as_ref().is_empty() && has_sort_key_field(text)
+        });
         put.clear();
         let mut builder = put.put((&*parsed.table, &parsed.key, &parsed.sort_key), &parsed.row.0);
         if let Some(ttl_ms) = parsed.ttl_ms {
@@ -80,4 +82,9 @@ fn has_export_form(line: &[u8]) -> bool {
         .into_iter()
         .fold(remainder, |text, field| Some(text?.split_once(field)?.1))
         .is_some()
+}
+
+/// An export states even an empty sort key, which outlasts its conversion by a JSON tool.
+fn has_sort_key_field(line: &[u8]) -> bool {
+    str::from_utf8(line).is_ok_and(|line| line.contains(r#""sort_key""#))
 }

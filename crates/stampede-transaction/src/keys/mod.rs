@@ -20,6 +20,7 @@ use stampede_protocol::id::ClientGeneration;
 use stampede_protocol::idempotency::{GeneratedKey, KeyDate, is_failure, is_key_group};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_keys;
+use stampede_protocol::principal::Capability;
 use stampede_protocol::recovery::{RESTORE_TIME_GROUP, SOURCE_END_GROUP, UNKNOWN_SOURCE_END_MS};
 use stampede_protocol::{RowRef, quote_bytes};
 use stampede_replication::RECOVERY_GROUP;
@@ -370,15 +371,18 @@ fn read_source_end_ms(context: &Context) -> u64 {
     read_metadata(context.primary.get_state(), SOURCE_END_GROUP).unwrap_or_default()
 }
 
-/// Logs that a source may still commit. Only an administrator can undo that, so a partition with rows ignores it.
+/// Logs that a source may still commit. Only an administrator can undo that, so a partition with rows ignores anyone
+/// else.
 pub(crate) fn record_source(context: &mut Context, caller: Caller) -> Result<(), Error> {
-    let has_rows = context.primary.get_state().has_user_rows();
-    if !has_rows {
+    let is_ignored = context.primary.get_state().has_user_rows()
+        && !caller.client.principal.has_capability(Capability::Admin)
+        && read_source_end_ms(context) != UNKNOWN_SOURCE_END_MS;
+    if !is_ignored {
         write_metadata(&mut context.primary, SOURCE_END_GROUP, &UNKNOWN_SOURCE_END_MS);
         raise_clock_floors(context, 0);
         context.finish_dated_entry();
     }
-    hold_value(context, caller, has_rows);
+    hold_value(context, caller, is_ignored);
     Ok(())
 }
 

@@ -109,6 +109,12 @@ async fn new_cluster_aborts_no_earlier_commit_and_can_be_restored_after_a_query(
     }
 }
 
+/// Makes the file at `path` over a minute old.
+fn backdate_file(path: &str) {
+    let time = SystemTime::now() - Duration::from_secs(61);
+    std::fs::File::open(path).unwrap().set_modified(time).unwrap();
+}
+
 #[tokio::test]
 async fn import_of_an_own_piped_export_expires_no_generated_key() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
@@ -120,8 +126,9 @@ async fn import_of_an_own_piped_export_expires_no_generated_key() {
     client.execute(&create_increment("charged")).await.unwrap();
     run_on_cluster(&cluster, &["import", &path, "--keep-keys"]).await;
     assert!(matches!(get_status(&client, &*uuid, None).await, Status::Aborted { .. }));
+    backdate_file(&path);
     run_on_cluster(&cluster, &["import", &path]).await;
-    for key in [key, uuid.into(), IdempotencyKey::generate_name().into()] {
+    for key in [key, uuid.into(), client.generate_key("ada").await.unwrap()] {
         let status = get_status(&client, key, None).await;
         assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
     }
@@ -179,34 +186,43 @@ async fn exported_commit_is_never_reported_as_aborted_by_the_importing_cluster()
     client.execute_with(&create_increment("charged"), &create_options("payment")).await.unwrap();
     run_on_cluster(&source, &["export", "--output", &path]).await;
 
+    backdate_file(&path);
     run_on_cluster(&target, &["import", &path]).await;
     target.kill_all();
     target.restart_all_and_wait().await;
+    let status = get_status(&target.connect().await, "payment", sent_at).await;
+    assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+    assert_eq!(run_on_cluster(&target, &["retire-source"]).await.trim(), "retired the source");
     assert_only_later_keys_are_aborted(&target.connect().await, sent_at).await;
 }
 
 #[tokio::test]
 async fn cluster_that_an_export_has_filled_aborts_no_key_until_its_source_is_retired() {
-    let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("rows.jsonl").display().to_string();
-    let lines = (0..200)
-        .map(|key| format!(r#"{{"table":"t","key":"{key}","sort_key":"","row":{{}}}}"#) + "\n");
-    std::fs::write(&path, String::from_iter(lines)).unwrap();
-    let export_time = SystemTime::now() - Duration::from_secs(61);
-    std::fs::File::open(&path).unwrap().set_modified(export_time).unwrap();
-    run_on_cluster(&cluster, &["import", &path]).await;
-    cluster.kill_all();
-    cluster.restart_all_and_wait().await;
+    for (sort_key_field, has_rows) in
+        [(r#""sort_key":"","#, false), (r#""sort_key": "", "#, true), ("", false)]
+    {
+        let mut cluster = TestCluster::start().await;
+        let format_line =
+            |key| format!(r#"{{"table":"t","key":"{key}",{sort_key_field}"row":{{}}}}"#) + "\n";
+        std::fs::write(&path, String::from_iter((0..200).map(format_line))).unwrap();
+        backdate_file(&path);
+        if has_rows {
+            run_on_cluster(&cluster, &["import", &path, "--keep-keys"]).await;
+        }
+        run_on_cluster(&cluster, &["import", &path]).await;
+        cluster.kill_all();
+        cluster.restart_all_and_wait().await;
 
-    let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
-    for key in [IdempotencyKey::generate_name(), "later".to_owned()] {
-        let status = get_status(&client, key, sent_at).await;
-        assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+        let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
+        for key in [IdempotencyKey::generate_name(), "later".to_owned()] {
+            let status = get_status(&client, key, sent_at).await;
+            assert!(matches!(status, Status::Expired { .. }), "{sort_key_field}: {status:?}");
+        }
+        assert_eq!(run_on_cluster(&cluster, &["retire-source"]).await.trim(), "retired the source");
+        assert_only_later_keys_are_aborted(&client, sent_at).await;
     }
-    assert_eq!(run_on_cluster(&cluster, &["retire-source"]).await.trim(), "retired the source");
-    // Every partition has rows now, so the capability `import` cannot bring the source back.
-    assert!(stampede_backup::record_source(&client).await.unwrap());
-    assert_only_later_keys_are_aborted(&client, sent_at).await;
 }
 
 #[tokio::test]
@@ -292,6 +308,8 @@ async fn start_long_import(
 async fn key_that_is_sent_during_an_import_from_a_pipe_is_expired() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
+    // An empty cluster would cover no period until `retire-source`.
+    client.execute(&create_increment("charged")).await.unwrap();
     for (table, version) in [("plain", ""), ("exported", r#", "version": 1"#)] {
         let mut child = start_long_import(&cluster, table, version).await;
         let send_signal = |name: &str| {

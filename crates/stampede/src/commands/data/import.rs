@@ -209,8 +209,9 @@ async fn load_rows(
     let bar = create_progress_bar("importing", Some(source.length));
     let parser_bar = bar.clone();
     let (is_export, modification_time) = (Arc::clone(&source.is_export), source.modification_time);
+    let is_json = source.schema.is_none();
     let start_expiry =
-        || KeyExpiry::start(client, is_export.get() == Some(&true), modification_time);
+        || KeyExpiry::start(client, is_json, is_export.get() == Some(&true), modification_time);
     let parser = spawn_blocking(move || {
         let mut chunk = Transaction::new();
         let result = source.read_rows(&parser_bar, None, |put| {

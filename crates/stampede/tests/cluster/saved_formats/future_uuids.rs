@@ -37,7 +37,7 @@ async fn export_in_an_empty_cluster_expires_the_uuids_of_the_minute_after_it() {
     let path = directory.path().join("rows.jsonl").display().to_string();
     std::fs::copy(format!("{FIXTURE_DIRECTORY}/format-1/rows.jsonl"), &path).unwrap();
     let increment = create_increment("charged");
-    for (age_s, has_rows) in [(0, false), (61, false), (0, true)] {
+    for (age_s, has_rows) in [(0, false), (61, false), (55, true)] {
         let cluster = TestCluster::start().await;
         let client = cluster.connect().await;
         if has_rows {
@@ -47,6 +47,12 @@ async fn export_in_an_empty_cluster_expires_the_uuids_of_the_minute_after_it() {
         File::open(&path).unwrap().set_modified(export_time).unwrap();
         run_on_cluster(&cluster, &["import", &path]).await;
 
+        if has_rows {
+            let key = format_uuid(export_time + Duration::from_secs(60));
+            let options = TransactionOptions::default().with_idempotency_key(key);
+            let failure = client.execute_with(&increment, &options).await.unwrap_err();
+            assert_eq!(failure.error.code, ErrorCode::KeyExpired, "{failure}");
+        }
         let is_expired = age_s == 0 && !has_rows;
         let key_time =
             if is_expired { export_time + Duration::from_secs(60) } else { SystemTime::now() };

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use stampede_backup::{BackupError, record_import, record_source};
 use stampede_client::{BATCH_TIMEOUT, Client};
 use stampede_protocol::idempotency::{MAX_KEY_CLOCK_SKEW, OLD_MAX_KEY_CLOCK_SKEW};
@@ -16,31 +16,41 @@ pub(super) struct KeyExpiry {
     /// When the input was last written. `None` for a pipe.
     modification_time: Option<SystemTime>,
     /// Whether an export fills a cluster without rows. It names no release, so its source may have committed
-    /// UUIDs that were [`OLD_MAX_KEY_CLOCK_SKEW`] ahead. A floor that high would stop a cluster that is in use.
+    /// UUIDs that were [`OLD_MAX_KEY_CLOCK_SKEW`] ahead. A floor that high would stop a cluster with rows,
+    /// so there the import waits for that time instead.
     is_migration: bool,
 }
 
 impl KeyExpiry {
-    /// Must precede the first row.
+    /// Must precede the first row. The input may be a converted export if it `is_json`.
     pub async fn start(
         client: &Client,
+        is_json: bool,
         is_export: bool,
         modification_time: Option<SystemTime>,
     ) -> anyhow::Result<Self> {
         let has_rows = raise_key_floors(client, Duration::ZERO, Duration::ZERO).await?;
         let expiry = Self { modification_time, is_migration: is_export && !has_rows };
-        if !expiry.compute_lead().is_zero() {
-            raise_key_floors(client, expiry.compute_lead(), Duration::ZERO).await?;
-        }
-        if expiry.is_migration {
-            let context = "cannot record that the source of the export may still commit";
-            if record_source(client).await.context(context)? {
-                eprintln!(
-                    "warning: another client has written rows meanwhile, so idempotency keys that the source \
-                     commits from now on may be reported as aborted"
-                );
-            }
+        if is_export || is_json && !has_rows {
+            let context = "cannot record that the source of the rows may still commit";
+            ensure!(
+                !record_source(client).await.context(context)?,
+                "no row was written: importing an export into a cluster with rows needs the capability admin; pass \
+                 --keep-keys if the rows are not the effects of requests to another cluster"
+            );
             eprintln!("{RETIREMENT_NOTE}");
+        }
+        let lead = expiry.compute_source_lead();
+        if is_export && !lead.is_zero() {
+            if has_rows {
+                eprintln!(
+                    "note: waiting {} s until the export is a minute old, because its source may have committed UUID \
+                     idempotency keys ahead of their time; --keep-keys does not wait",
+                    lead.as_secs() + 1
+                );
+                tokio::time::sleep(lead).await;
+            }
+            raise_key_floors(client, expiry.compute_lead(), BATCH_TIMEOUT).await?;
         }
         Ok(expiry)
     }
@@ -78,9 +88,13 @@ impl KeyExpiry {
 
     /// Returns the argument of [`record_import`].
     fn compute_lead(&self) -> Duration {
+        if self.is_migration { self.compute_source_lead() } else { Duration::ZERO }
+    }
+
+    /// Returns the time until the floor of an import passes every UUID that the source can have committed.
+    fn compute_source_lead(&self) -> Duration {
         let age = self.modification_time.and_then(|time| time.elapsed().ok()).unwrap_or_default();
-        let lead = (OLD_MAX_KEY_CLOCK_SKEW + MAX_KEY_CLOCK_SKEW).saturating_sub(age);
-        if self.is_migration { lead } else { Duration::ZERO }
+        (OLD_MAX_KEY_CLOCK_SKEW + MAX_KEY_CLOCK_SKEW).saturating_sub(age)
     }
 }
 
