@@ -24,3 +24,6 @@ These causes are in the servers. No fix was tried.
 | When an outage ends, the throughput is overstated: two runs reported 8,614 and 8,971 tx/s, while the busiest second had 1,214 commits | From reading: a change of state triggers an early report, and `WorkerMeter::take_sample` divides the burst of queued commits by as little as 100 ms | The script `throughput_is_overstated_after_outage` |
 | Each open page adds 16 reads a second to the load that it shows | A probe is an ordinary read. The page cannot subtract its probes, because it knows neither the servers' windows nor the other pages | `latency_probes_are_not_counted_as_load` |
 | `stampede status` blames a partition for the refusals of a fenced cluster or a standby | `check_failures` ignores `passive_role`. Once it does not, the filter in the page's `renderProblems` can go | `status_of_a_fenced_cluster_blames_no_partition_for_refusals` |
+
+**The advice of `status`** also blamed "a partition that does not answer" for the requests that a standby or a fenced cluster refuses. It now lists no problem for those, which
+`status_of_a_fenced_cluster_blames_no_partition_for_refusals` shows.

@@ -56,6 +56,11 @@ fn check_copies(cluster: &Cluster, now: Timestamp) -> Result<Duration, Redundanc
         if server.is_down(now) || server.is_stopping() {
             return Err(Redundancy::MissingServer(server.info.id));
         }
+        // Two followers need their link only once their primary has stopped, so no partition reports it.
+        let is_shared = |id: &&ServerId| server.totals.shared_counts.contains_key(id);
+        if let Some(&id) = server.suspected_servers.iter().find(is_shared) {
+            return Err(Redundancy::MissingServer(id));
+        }
         oldest_report_at = oldest_report_at.min(server.reported_at);
     }
     for (index, partition) in cluster.partitions.iter().enumerate() {

@@ -98,6 +98,7 @@ fn record_process(server: &mut Server, report: &ServerReport, now: Timestamp) {
     server.diagnostics.clone_from(&report.diagnostics);
     let workers = || report.workers.iter();
     server.workers = workers().map(|worker| worker.load).collect();
+    server.suspected_servers = report.collect_suspected_servers();
     server.update_relief_target();
     server.hot_rows = workers().flat_map(|worker| worker.hot_rows.clone()).collect();
     keep_hottest_rows(&mut server.hot_rows);

@@ -35,6 +35,7 @@ pub(crate) fn take_snapshot(
             snapshot.activity.merge_activity(&server.activity);
             snapshot.failover_counts.insert(info.id, server.failover_count);
             snapshot.clock_errors.extend(server.clock_errors.map(|errors| (info.id, errors)));
+            snapshot.record_suspicions(info.id, &server.suspected_servers);
             snapshot.diagnostics.insert(info.id, server.diagnostics.clone());
             snapshot
                 .demoted_servers

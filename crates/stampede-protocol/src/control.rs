@@ -3,6 +3,7 @@
 //! Any of them may be lost. Reports repeat each second, commands repeat until a report shows their
 //! effect, and a table update is computed from the version that the server says it has.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -67,7 +68,7 @@ pub enum Redundancy {
     Unconfirmed,
     /// Every member of every partition is current.
     Full,
-    /// This server holds copies, and is down or stopping.
+    /// This server holds copies, and is down, stopping or suspected by a server that shares some.
     MissingServer(ServerId),
     /// A member of this partition is not current, or its members are changing.
     MissingCopy(PartitionId),
@@ -181,6 +182,13 @@ pub struct ServerReport {
     /// The largest errors of its workers' clocks, if there are any.
     #[serde(deserialize_with = "read_trailing_field")]
     pub clock_errors: Option<ClockErrors>,
+}
+
+impl ServerReport {
+    /// Returns the servers that any worker finds unresponsive.
+    pub fn collect_suspected_servers(&self) -> BTreeSet<ServerId> {
+        self.workers.iter().flat_map(|worker| &worker.suspected_servers).copied().collect()
+    }
 }
 
 /// A server's observations of its own process.

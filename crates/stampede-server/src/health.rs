@@ -93,7 +93,7 @@ impl Monitor for ServerMonitor {
 }
 
 fn check_readiness(state: &ServerState) -> Result<(), NotReady> {
-    if state.disk.lock_status().error.is_some() {
+    if state.disk.lock_status().is_failing() {
         return Err(NotReady::DiskFailing);
     }
     check_workers(state, |status| status.readiness)?;

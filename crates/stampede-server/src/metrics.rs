@@ -158,8 +158,9 @@ fn write_server(writer: &mut MetricWriter, state: &ServerState) -> fmt::Result {
 fn write_disk(writer: &mut MetricWriter, state: &ServerState) -> fmt::Result {
     let status = state.disk.lock_status().clone();
     let (log, sync_seconds) = (status.log, status.sync_time.as_secs_f64());
-    let (backlog_bytes, is_failing) = (state.disk.get_backlog_bytes(), status.error.is_some());
-    writer.write_value("disk_failing", "1 while writes to the log fail", u32::from(is_failing))?;
+    let (backlog_bytes, is_failing) = (state.disk.get_backlog_bytes(), status.is_failing());
+    let help = "1 while writes to the log fail or hang";
+    writer.write_value("disk_failing", help, u32::from(is_failing))?;
     let is_full = u32::from(state.disk.is_out_of_space.load(Relaxed));
     writer.write_value("out_of_disk_space", "1 while at the disk limit", is_full)?;
     writer.write_value("disk_backlog_bytes", "Records that are not synced", backlog_bytes)?;

@@ -1,5 +1,6 @@
 //! What the planner knows of one server, and what it may give to it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -48,6 +49,8 @@ pub(crate) struct Server {
     /// At its limit, it gives copies away down to this size of its data before its next report.
     pub relief_target_bytes: i64,
     pub workers: Vec<WorkerLoad>,
+    /// The servers that any of its workers finds unresponsive.
+    pub suspected_servers: BTreeSet<ServerId>,
     pub hot_rows: Vec<HotRow>,
     pub in_doubt_rows: Vec<InDoubtRow>,
     pub activity: Activity,

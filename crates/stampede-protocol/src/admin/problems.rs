@@ -1,7 +1,7 @@
 //! Derives from the figures of a status what is wrong, and what to do about it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::LoadProgress;
 use super::latency::Stage;
@@ -25,12 +25,14 @@ pub(super) fn find_problems(
     diagnostics: &BTreeMap<ServerId, ServerDiagnostics>,
     loading_servers: &BTreeMap<ServerId, LoadProgress>,
     clock_errors: &BTreeMap<ServerId, ClockErrors>,
+    suspicions: &BTreeSet<(ServerId, ServerId)>,
 ) -> Vec<Problem> {
     let checks =
         [check_availability, check_capacity, check_latency, check_copies, check_in_doubt_rows];
     let mut problems: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
     problems.extend(check_failures(status));
     problems.extend(check_reachability(status, diagnostics));
+    problems.extend(check_links(suspicions));
     problems.extend(check_clocks(status, clock_errors));
     problems.splice(..0, check_loading(loading_servers));
     problems.sort_by_key(|problem| Reverse(problem.severity));
@@ -96,7 +98,9 @@ fn check_copies(status: &ClusterStatus) -> Option<Problem> {
     }
     let next_step = match list_missing_servers(status) {
         Some(servers) => format!("Start or replace {servers}"),
-        None => "A copy is catching up, or does not answer its primary".to_owned(),
+        None => {
+            "A copy is catching up or does not answer its primary, or a disk is behind".to_owned()
+        }
     };
     let mut advice =
         format!("Only two copies are current, so stop no further server. {next_step}.");
@@ -174,6 +178,20 @@ fn check_reachability(
         severity: Severity::Warning,
         summary: "a server accepts no connections".to_owned(),
         advice: format!("Peers cannot connect to {servers}. Check --advertise-host and firewalls."),
+    })
+}
+
+/// A suspicion that is not mutual may concern a server that has just failed.
+fn check_links(suspicions: &BTreeSet<(ServerId, ServerId)>) -> Option<Problem> {
+    let is_mutual =
+        |&&(first, second): &&_| first < second && suspicions.contains(&(second, first));
+    let links = suspicions.iter().filter(is_mutual).take(MAX_LISTED_SERVER_COUNT);
+    let names =
+        Vec::from_iter(links.map(|(first, second)| format!("servers {first} and {second}")));
+    (!names.is_empty()).then(|| Problem {
+        severity: Severity::Warning,
+        summary: "running servers cannot reach each other".to_owned(),
+        advice: format!("Stop no server, and check the network between {}.", names.join(", ")),
     })
 }
 
@@ -279,7 +297,10 @@ fn check_failures(status: &ClusterStatus) -> impl Iterator<Item = Problem> {
             ErrorCode::Conflict | ErrorCode::Timeout => {
                 "They reach their deadlines. The slow transactions show what they wait for."
             }
-            ErrorCode::Unavailable => "They involve a partition that does not answer.",
+            // A standby or a fenced cluster refuses requests by design.
+            ErrorCode::Unavailable if status.passive_role.is_none() => {
+                "They involve a partition that does not answer."
+            }
             _ => return None,
         };
         Some(Problem {

@@ -88,6 +88,9 @@ pub struct ClusterSnapshot {
     /// The [`ServerReport::clock_errors`] of each running server that has any.
     #[serde(deserialize_with = "read_trailing_field")]
     pub clock_errors: BTreeMap<ServerId, ClockErrors>,
+    /// Each running server, paired with each server that it finds unresponsive.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub suspicions: BTreeSet<(ServerId, ServerId)>,
 }
 
 /// What is known of one server.
@@ -124,6 +127,9 @@ impl ClusterSnapshot {
         let mut servers: BTreeMap<_, _> =
             routing.servers.into_iter().map(|(id, info)| (id, to_server(info))).collect();
         let mut partition_reports = Vec::new();
+        for report in &reports {
+            snapshot.record_suspicions(report.info.id, &report.collect_suspected_servers());
+        }
         for ServerReport {
             info,
             workers,
@@ -155,6 +161,11 @@ impl ClusterSnapshot {
             }
         }
         Self { servers: servers.into_values().collect(), ..snapshot }
+    }
+
+    /// Records that `server` finds `suspected_servers` unresponsive.
+    pub fn record_suspicions(&mut self, server: ServerId, suspected_servers: &BTreeSet<ServerId>) {
+        self.suspicions.extend(suspected_servers.iter().map(|&suspected| (server, suspected)));
     }
 
     /// Derives the state of each partition and the totals of each server.
@@ -214,8 +225,13 @@ impl ClusterSnapshot {
             problems: Vec::new(),
             headroom,
         };
-        let problems =
-            find_problems(&status, &self.diagnostics, &self.loading_servers, &self.clock_errors);
+        let problems = find_problems(
+            &status,
+            &self.diagnostics,
+            &self.loading_servers,
+            &self.clock_errors,
+            &self.suspicions,
+        );
         ClusterStatus { problems: fence_problem.into_iter().chain(problems).collect(), ..status }
     }
 }
@@ -314,9 +330,13 @@ impl PartitionSnapshot {
         id: PartitionId,
         servers: &BTreeMap<ServerId, ServerStatus>,
     ) -> PartitionStatus {
-        let is_down = |id| servers.get(id).is_some_and(|server| server.state == ServerState::Down);
+        let is_down =
+            |id: &ServerId| servers.get(id).is_some_and(|server| server.state == ServerState::Down);
         let replicas = self.report.as_ref().map_or_else(Vec::new, |report| report.current.to_vec());
-        let describe_member = |server| match &self.report {
+        let describe_member = |server: &ServerId| match &self.report {
+            Some(_) if self.route.primary == Some(*server) => {
+                Some(format!("the disk of server {server} is behind"))
+            }
             Some(report) if report.joining.contains(server) => {
                 Some(format!("server {server} is catching up"))
             }

@@ -14,8 +14,8 @@ use crate::{LocalCopy, View};
 pub struct PrimaryReport {
     /// The primary and the servers of the newest configuration.
     pub route: Route,
-    /// The servers of the members that are responsive and caught up, the primary included. It is
-    /// empty while the primary is stalled.
+    /// The servers of the members that are responsive and caught up, the primary included unless its
+    /// disk is behind. It is empty while the primary is stalled.
     pub current_members: SmallVec<[ServerId; 4]>,
     /// The servers of the configuration that are responsive but still catching up or rejoining.
     pub joining_members: SmallVec<[ServerId; 4]>,
@@ -58,9 +58,12 @@ impl PrimaryReport {
     pub(crate) fn new(primary: &Primary, copy: &LocalCopy, view: View<'_>) -> Self {
         let Primary { tracker, membership, handover, .. } = primary;
         let configuration = copy.log.expect_configuration();
+        let own_server = view.turn.member.server;
+        let is_disk_behind =
+            primary.stall_detector.is_disk_behind(tracker.durable_index, view.turn);
         let current_members: SmallVec<_> = (tracker.iterate_current_members(&copy.log, view))
-            .filter(|_| !primary.is_stalled)
             .map(|member| member.server)
+            .filter(|&server| !(primary.is_stalled || is_disk_behind && server == own_server))
             .collect();
         // A stalled primary cannot commit a replacement, so it reports no live member as lost.
         let responsive = tracker.followers.iter().filter(|follower| {
@@ -69,6 +72,7 @@ impl PrimaryReport {
         });
         let joining_members = responsive
             .map(|follower| follower.server)
+            .chain(is_disk_behind.then_some(own_server))
             .filter(|server| configuration.has_server(*server) && !current_members.contains(server))
             .collect();
         let replacement = membership.replacement.map(|replacement| {

@@ -37,8 +37,16 @@ impl StallDetector {
         turn: &Turn,
     ) -> bool {
         self.disk_sample.take_if(|(index, _)| *index <= durable_index);
-        durable_index < commit_index
-            && is_overdue(self.disk_sample.get_or_insert((commit_index, turn.now)).1, turn)
+        if durable_index < commit_index {
+            self.disk_sample.get_or_insert((commit_index, turn.now));
+        }
+        self.is_disk_behind(durable_index, turn)
+    }
+
+    /// Returns whether an entry above `durable_index` has been committed for the stall timeout.
+    pub fn is_disk_behind(&self, durable_index: LogIndex, turn: &Turn) -> bool {
+        self.disk_sample
+            .is_some_and(|(index, time)| durable_index < index && is_overdue(time, turn))
     }
 }
 

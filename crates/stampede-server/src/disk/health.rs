@@ -34,6 +34,11 @@ impl DiskStatus {
         std::mem::take(&mut self.has_write_failed) || self.has_maintenance_failed
     }
 
+    /// Returns whether writes fail or do not return.
+    pub fn is_failing(&self) -> bool {
+        self.error.is_some() || self.is_stalled()
+    }
+
     pub(super) fn is_stalled(&self) -> bool {
         self.stall_duration >= STALL_THRESHOLD
     }

@@ -6,6 +6,7 @@ mod headroom;
 mod manual_placement;
 mod probes;
 mod problems;
+mod readiness;
 mod removed_servers;
 mod shutdown;
 

@@ -48,8 +48,8 @@ pub enum NotReady {
     /// Its routing table names no primary for a partition.
     #[error("the server does not know the primary of partition {0}")]
     NoRoute(PartitionId),
-    /// A server that holds copies is down or stopping.
-    #[error("server {0} holds copies, and is down or stopping")]
+    /// A server that holds copies is down, stopping, or cut off from one that holds other copies of them.
+    #[error("server {0} holds copies, and is down, stopping or cut off from a peer")]
     MissingServer(ServerId),
     /// A partition could not lose another server.
     #[error("partition {0} lacks a current copy, or is changing its members")]

@@ -377,7 +377,6 @@ async fn latency_probes_are_not_counted_as_load() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the advice blames a partition")]
 async fn status_of_a_fenced_cluster_blames_no_partition_for_refusals() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
