@@ -77,7 +77,8 @@ impl Supervisor {
 
         tracing::info!(?http_close_delay, "handing the primaries over");
         state.is_stopping.store(true, Ordering::Relaxed);
-        state.broadcast_message(|| Message::BeginShutdown);
+        let (receipt, mut shutdown_receipts) = mpsc::channel(1);
+        state.broadcast_message(move || Message::BeginShutdown(receipt.clone()));
         let drain = async {
             sleep(http_close_delay).await;
             http.stop().await;
@@ -95,8 +96,10 @@ impl Supervisor {
         }
 
         acceptor.abort();
-        state.broadcast_message(|| Message::Exit);
         let close_log = async {
+            // A partition on its way to a worker that has exited would void the final checkpoint.
+            shutdown_receipts.recv().await;
+            state.broadcast_message(|| Message::Exit);
             for exit in worker_exits {
                 exit.await.ok();
             }

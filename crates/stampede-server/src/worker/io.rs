@@ -8,6 +8,7 @@ use mio::Registry;
 use stampede_core::{Output, Pressure, TurnIo, Worker};
 use stampede_protocol::time::Timestamp;
 use stampede_wal::DiskBatch;
+use tokio::sync::mpsc;
 
 use super::Message;
 use super::connections::ReadQueue;
@@ -43,6 +44,8 @@ pub(super) struct WorkerIo {
     is_queue_full: bool,
     pub must_publish_status: bool,
     pub must_exit: bool,
+    /// The sender of [`Message::BeginShutdown`], during that turn.
+    shutdown_receipt: Option<mpsc::Sender<()>>,
 }
 
 impl WorkerIo {
@@ -64,11 +67,13 @@ impl WorkerIo {
             is_queue_full: false,
             must_publish_status: false,
             must_exit: false,
+            shutdown_receipt: None,
         })
     }
 
     /// Does the I/O that depends on the state of `core` after its turn.
     pub fn finish_turn(&mut self, core: &Worker) {
+        self.shutdown_receipt = None;
         let is_queue_full = core.get_forwarded_bytes() > MAX_FORWARDED_BYTES;
         if is_queue_full && !self.is_queue_full {
             self.state.full_queue_count.fetch_add(1, Ordering::Relaxed);
@@ -115,7 +120,10 @@ impl WorkerIo {
                 Message::PublishStatus => self.must_publish_status = true,
                 Message::Compact(compaction) => core.start_compaction(compaction),
                 Message::ReleasePages => crate::allocator::release_empty_pages(),
-                Message::BeginShutdown => core.begin_shutdown(),
+                Message::BeginShutdown(receipt) => {
+                    core.begin_shutdown();
+                    self.shutdown_receipt = Some(receipt);
+                }
                 Message::Exit => self.must_exit = true,
             }
         }

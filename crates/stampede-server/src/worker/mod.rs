@@ -65,7 +65,8 @@ pub(crate) enum Message {
     Compact(Arc<stampede_store::Compaction>),
     /// Asks the worker to call [`release_empty_pages`](crate::allocator::release_empty_pages).
     ReleasePages,
-    BeginShutdown,
+    /// The worker drops the sender at the end of the turn, after which it passes no partition to another.
+    BeginShutdown(mpsc::Sender<()>),
     Exit,
 }
 
