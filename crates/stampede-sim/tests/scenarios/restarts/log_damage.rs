@@ -81,3 +81,29 @@ fn two_damaged_copies_do_not_elect_a_lagging_third() {
     assert!(!simulation.run_until(5 * FAILOVER_LIMIT, has_primary));
     simulation.execute(0, &create_deposit(&simulation, &[PARTICIPANT])).unwrap();
 }
+
+#[test]
+fn damage_that_is_taken_for_a_torn_write_loses_no_commit() {
+    for damaged_index in 0..2 {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        let members = simulation.get_members(HOME);
+        simulation.run_for(FAILOVER_LIMIT);
+        simulation.cut_power(members[2]);
+        write_record(&mut simulation, HOME);
+        members[..2].iter().for_each(|&server| simulation.cut_power(server));
+        let (damaged, intact) = (members[damaged_index], members[1 - damaged_index]);
+        corrupt_record(&mut simulation, damaged, HOME);
+        assert_eq!(list_lost_partitions(&simulation, damaged), [], "the damage was detected");
+
+        // The two copies without the commit are a majority.
+        simulation.start_server(members[2]);
+        assert!(
+            !simulation.run_until(5 * FAILOVER_LIMIT, |simulation| simulation
+                .find_primary(HOME)
+                .is_some())
+        );
+        simulation.start_server(intact);
+        simulation.audit();
+        assert_eq!(read_balances(&mut simulation)[0], 1);
+    }
+}
