@@ -35,10 +35,10 @@ In `excluded_quorum_is_fenced_by_any_server_that_knows_of_the_recovery` that tak
 
 Two paused members still answered their queued reads from the old rows as they resumed, in four runs of four, although every recovered server ran. A worker that finds that it
 was paused for 4 s now gives up its primary roles, and for 400 ms needs the pre-votes of both other members
-(`paused_quorum_answers_no_queued_read_when_it_resumes_after_a_recovery`, which failed before). That costs an election after such a pause, and the 400 ms if the third member is down.
+(`paused_quorum_answers_no_queued_read_when_it_resumes_after_a_recovery`, which failed before). That costs an election after such a pause. They [now wait for the third member](left-out-servers.md).
 
 **No fix is possible if they hear from no such server.** Let A and B be members, and C the third. In one run, C has failed and no operator has acted. A and B
-must serve, since one failure may not stop a partition. In another, C was recovered while A and B were paused or cut off, and no message from a server that knows of it has
+must serve, since one failure may not stop a partition. In another, C was recovered while A and B were cut off, and no message from a server that knows of it has
 arrived yet. A and B have the same disks, clocks and messages in both runs, so they serve in both. Hence the operator must stop them first.
 
 ## A recovery that only the planner knows of

@@ -151,4 +151,4 @@ Each recovery is an election, so an interrupted command can be repeated, with an
 That needs most clocks of the command and the servers to be correct. Like a restore, `--accept-data-loss` first waits about 5 s.
 
 - **Empty the servers that it has left out.** The command names them, in JSON as `servers_to_empty`, unless they may hold the only copies of another partition, or a partition has resumed with them since the plan. One that starts with its disk while a recovered server runs
-  discards whatever differs. But all three servers of a partition, or two that were never stopped, serve the old rows until they reach a server that knows of the recovery, and their commits until then are lost. Two that were paused for 4 s first wait 400 ms for one.
+  discards whatever differs. But all three servers of a partition, or two that were only cut off, serve the old rows until they reach a server that knows of the recovery. Their commits then [stop the partition](left-out-servers.md).

@@ -11,6 +11,9 @@ their disks, and the recovery from the first primary committed it.
 the next primary. Dropping the entries after the commit index would then lose an acknowledged commit that the surviving copy holds. Only the lost
 disks knew which history happened.
 
+Other servers may have cached the next primary's route, whose version has a higher epoch. That proves nothing either: a replica that has only voted publishes such a version, and a primary whose barrier
+never committed can be followed by one that holds the entry. A wrong guess would drop an acknowledged commit. In the tester's cluster of three, no such route survived.
+
 **What changed.** The plan names the entries in doubt, and its JSON has `committed` beside `last`.
 
 **Test.** `lossy_recovery_commits_no_transaction_that_was_reported_as_aborted` is expected to fail.

@@ -15,6 +15,7 @@ use crate::frame::{decode, encode};
 use crate::id::{ClusterId, Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::membership::{Configuration, Member};
+use crate::time::CommitTimestamp;
 
 /// The group of the metadata record in which a restore stores [`ReplicaStatus::version_clock_offset`].
 pub const VERSION_CLOCK_GROUP: &[u8] = b"version clock";
@@ -205,4 +206,10 @@ pub struct ReplicaStatus {
     /// The first log index of the last restore, minus its Unix time in microseconds.
     #[serde(deserialize_with = "read_trailing_field")]
     pub version_clock_offset: Option<u64>,
+    /// At least the timestamp of every commit in the state.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub max_timestamp: CommitTimestamp,
+    /// See [`Vote::may_be_left_out`](crate::replication::Vote::may_be_left_out).
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub may_be_left_out: bool,
 }

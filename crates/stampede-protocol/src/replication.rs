@@ -5,9 +5,11 @@ use smallvec::SmallVec;
 
 use crate::commit::CommitClock;
 use crate::comparison::ComparisonMessage;
+use crate::frame::read_trailing_field;
 use crate::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use crate::membership::Member;
 use crate::recovery::RecoveryId;
+use crate::time::CommitTimestamp;
 
 /// A message between two replicas of the addressed partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +67,9 @@ pub enum ReplicationMessage {
         recovery: RecoveryId,
         /// The lineage of the receiver's log.
         lineage: Lineage,
+        /// The last entry and the highest commit timestamp of the sender's copy. It needs cluster version 2.
+        #[serde(deserialize_with = "read_trailing_field", skip_serializing_if = "Option::is_none")]
+        log_end: Option<(LogPosition, CommitTimestamp)>,
     },
     /// Answers a [`Self::QueryRecovery`] with yes.
     RecoverySuperseded {
@@ -221,4 +226,8 @@ pub struct Vote {
     pub is_granted: bool,
     /// Whether the voter may have forgotten a vote or an acknowledged entry.
     pub is_no_state: bool,
+    /// Whether the voter was paused for long enough for a recovery to leave it out, and has had no primary
+    /// since (R19). It needs cluster version 2.
+    #[serde(deserialize_with = "read_trailing_field", skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_left_out: bool,
 }

@@ -272,6 +272,7 @@ impl Consensus {
             has_primary: self.get_live_primary(context.get_view()).is_some(),
             is_granted,
             is_no_state: copy.hard_state.is_no_state,
+            may_be_left_out: self.timer.may_be_left_out(copy),
         });
         let message = PeerMessage::Replication(vote);
         if is_pre_vote {
@@ -294,6 +295,7 @@ impl Consensus {
         let is_voter = |member| member == candidate || member == context.turn.member;
         if pre_vote == Some(PreVoteDecision::Yield)
             && !may_have_won
+            && !self.timer.may_be_left_out(copy)
             && copy.log.get_configuration().is_some_and(|known| known.has_quorum(is_voter))
         {
             let request = VoteRequest { kind: ElectionKind::Ordinary, ..*request };

@@ -126,6 +126,8 @@ impl<'a> ReplicaInspector<'a> {
             byte_count: copy.state.get_byte_count(),
             restore_stream_id: get_restore_stream_id(&copy.state),
             version_clock_offset: get_version_clock_offset(&copy.state),
+            max_timestamp: copy.state.get_max_timestamp(),
+            may_be_left_out: self.replica.consensus.timer.may_be_left_out(copy),
             recovery_history: copy.read_recovery_history(),
             unix_time: Some(self.view.turn.unix_time),
         }

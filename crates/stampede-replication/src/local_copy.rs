@@ -53,6 +53,8 @@ pub struct LocalCopy {
     pub(crate) vote_sync_time: Timestamp,
     /// The lineage that is confirmed to supersede the last recovery in the log (R22).
     pub(crate) superseding_lineage: Lineage,
+    /// The replica's epoch at its last long pause, and the time from which no message can be from before it.
+    pub(crate) last_pause: Option<(Epoch, Timestamp)>,
     pub(crate) receiver: ImageReceiver,
     /// The size of the outdated copy that has left the memory for its image, and is still on disk (R15).
     pub(crate) unloaded_bytes: Option<u64>,
@@ -75,6 +77,7 @@ impl LocalCopy {
             hard_state_batch: 0,
             vote_sync_time: Timestamp::default(),
             superseding_lineage: Lineage::default(),
+            last_pause: None,
             receiver: ImageReceiver::default(),
             unloaded_bytes: None,
             clock: PartitionClock::default(),

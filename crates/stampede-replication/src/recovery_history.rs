@@ -1,16 +1,19 @@
 //! Keeps a copy from being replaced by a lineage whose recovery did not know of it (R22).
 //!
 //! Before a recovered copy obeys a higher lineage, it sends the id of its last recovery to a replica of
-//! that lineage. That replica confirms that the recovery is superseded, or else stops the partition.
+//! that lineage. That replica confirms that the recovery is superseded, or else stops the partition. So
+//! it does if the copy was left out, and has committed since the recovery.
 
 use std::time::Duration;
 
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::id::{Epoch, Lineage, LogIndex, ServerId};
+use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::recovery::{ForcedElection, ForcedQuorum, RecoveryHistory, RecoveryId};
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::routing::Route;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
@@ -77,7 +80,7 @@ impl LocalCopy {
     /// Returns whether the log of `lineage` may replace this copy. If that is unconfirmed, asks `server`.
     #[cold]
     pub(crate) fn confirm_lineage(
-        &self,
+        &mut self,
         server: ServerId,
         lineage: Lineage,
         context: &mut Context<'_>,
@@ -89,11 +92,44 @@ impl LocalCopy {
             return true;
         }
         let recovery = self.read_recovery_history().last_recovery;
-        if !recovery.is_initial() {
-            let query = ReplicationMessage::QueryRecovery { recovery, lineage };
+        self.apply_committed(usize::MAX);
+        let log_end = (self.get_left_out_timestamp(lineage))
+            .filter(|_| context.cluster.cluster_version >= ClusterVersion::SECOND)
+            .map(|timestamp| (self.log.get_last_position(), timestamp));
+        let is_confirmed = recovery.is_initial() && log_end.is_none();
+        if !is_confirmed {
+            let query = ReplicationMessage::QueryRecovery { recovery, lineage, log_end };
             context.send_message(server, self.get_partition(), query);
         }
-        recovery.is_initial()
+        is_confirmed
+    }
+
+    /// Returns the highest commit timestamp, if the copy has one and its log is from before `lineage`.
+    fn get_left_out_timestamp(&self, lineage: Lineage) -> Option<CommitTimestamp> {
+        let is_earlier = self.log.get_last_position().epoch.get_lineage() < lineage;
+        Some(self.state.get_max_timestamp())
+            .filter(|&timestamp| is_earlier && timestamp > CommitTimestamp::ZERO)
+    }
+
+    /// Returns whether the log still shows that it continues a copy of an earlier lineage that ends at `last`.
+    /// That holds for the voters of a recovery, whatever their clocks.
+    fn is_continuation_of(&self, last: LogPosition) -> bool {
+        let base = self.log.get_base();
+        self.log.has_position(last)
+            || last < base && last.epoch.get_lineage() == base.epoch.get_lineage()
+    }
+
+    /// Logs the loss if an image or a tombstone of `epoch` is about to replace a copy that was left out.
+    pub(crate) fn report_left_out_copy(&self, epoch: Epoch) {
+        if let Some(timestamp) = self.get_left_out_timestamp(epoch.get_lineage()) {
+            tracing::error!(
+                partition = %self.get_partition(),
+                commit_index = self.log.get_commit_index(),
+                last_commit_time_us = timestamp.to_unix_us(),
+                "discarding a copy that `recover --accept-data-loss` left out; its commits after the \
+                 log index in that command's plan are lost"
+            );
+        }
     }
 }
 
@@ -109,6 +145,9 @@ impl Replica {
 
     /// Gives up the primary role or a candidacy. The pre-votes that follow ask every member for its epoch.
     pub fn resign_after_pause(&mut self, context: &mut Context<'_>) {
+        if context.cluster.cluster_version >= ClusterVersion::SECOND {
+            self.copy.last_pause = Some((self.get_epoch(), context.cluster.voting_resumes_at));
+        }
         if self.consensus.get_follower_mut().is_none() {
             self.consensus.restart_campaign(&mut self.copy, context);
         }
@@ -129,7 +168,8 @@ impl Replica {
         is_confirmed
     }
 
-    /// Answers whether `lineage` supersedes `recovery`, the last one in the log of `server`.
+    /// Answers whether `lineage` supersedes `recovery`, the last one in the log of `server`, and that log's
+    /// commits up to `log_end`.
     ///
     /// If it does not, each log may hold commits that the other lacks. The replica then enters a lineage
     /// that has no log, which fences both until an operator's recovery chooses one.
@@ -138,13 +178,17 @@ impl Replica {
         server: ServerId,
         recovery: RecoveryId,
         lineage: Lineage,
+        log_end: Option<(LogPosition, CommitTimestamp)>,
         context: &mut Context<'_>,
     ) {
         let (history, partition) = (self.copy.read_recovery_history(), self.get_partition());
         if !self.has_copy() || history.last_recovery.lineage != lineage {
             return;
         }
-        if history.can_replace(recovery) {
+        let has_later_commits = log_end.is_some_and(|(last, timestamp)| {
+            history.is_outlived_by(timestamp) && !self.copy.is_continuation_of(last)
+        });
+        if history.can_replace(recovery) && !has_later_commits {
             let answer = ReplicationMessage::RecoverySuperseded { recovery, lineage };
             return context.send_message(server, partition, answer);
         }
@@ -154,8 +198,8 @@ impl Replica {
             tracing::error!(
                 %partition,
                 %server,
-                "stopping the partition: the server holds a copy from a conflicting recovery; see \
-                 `stampede recover`"
+                "stopping the partition: the server holds a copy from a conflicting recovery, or one that \
+                 has committed since a recovery left it out; see `stampede recover`"
             );
             context.record_mark(Mark::RecoveriesConflicted);
             self.observe_epoch(fence.get_first_epoch(), context);

@@ -259,8 +259,8 @@ impl Replica {
                     self.handle_removal(position, context);
                 }
             }
-            Message::QueryRecovery { recovery, lineage } => {
-                self.handle_recovery_query(sender.server, recovery, lineage, context);
+            Message::QueryRecovery { recovery, lineage, log_end } => {
+                self.handle_recovery_query(sender.server, recovery, lineage, log_end, context);
             }
             Message::RecoverySuperseded { recovery, lineage } => {
                 if recovery == copy.read_recovery_history().last_recovery {
@@ -367,6 +367,7 @@ impl Replica {
             return copy.cancel_fetch(context);
         }
         consensus.observe_epoch(image.end.position.epoch, copy, context);
+        copy.report_left_out_copy(image.end.position.epoch);
         copy.install_received_image(&image.end, context);
         copy.receiver.copy_source = Some(image.source);
         match consensus.get_followed_primary() {
@@ -683,6 +684,7 @@ impl Replica {
         }
         if copy.log.has_copy() {
             context.record_mark(Mark::ReplicaRemoved);
+            copy.report_left_out_copy(position.epoch);
         }
         consensus.observe_epoch(position.epoch, copy, context);
         consensus.step_down(copy, context);

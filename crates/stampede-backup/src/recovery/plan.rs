@@ -30,7 +30,7 @@ pub enum Remedy {
     RestoreBackup,
 }
 
-/// A copy from another recovery, whose commits the continuation would discard.
+/// A copy from another recovery, or one that has served since a recovery left it out, whose commits the continuation would discard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ConflictingCopy {
     /// The server of the copy.
@@ -158,8 +158,11 @@ pub fn plan_partition(
     };
     let is_current = |member| find_voter(member).is_some_and(|voter| voter.member == member);
     let has_state = |member| find_voter(member).is_some_and(|voter| !voter.is_no_state);
-    let can_elect =
-        configuration.has_quorum(is_current) || configuration.iterate_members().all(has_state);
+    let is_unpaused = |member| find_voter(member).is_some_and(|voter| !voter.may_be_left_out);
+    let is_confirmed =
+        configuration.iterate_members().any(is_unpaused) || plan.unreachable_servers.is_empty();
+    let can_elect = configuration.has_quorum(is_current) && is_confirmed
+        || configuration.iterate_members().all(has_state);
     let max_lineage = replicas.values().map(|replica| replica.epoch.get_lineage()).max()?;
     let conflicting_copies = list_conflicting_copies(newest, replicas);
     let is_fenced = lineage < max_lineage || !conflicting_copies.is_empty();
@@ -228,7 +231,8 @@ fn list_conflicting_copies(
     let conflicting = replicas.values().filter(|copy| {
         copy.configuration.is_some()
             && copy.last.epoch.get_lineage() != newest.last.epoch.get_lineage()
-            && !newest.recovery_history.can_replace(copy.recovery_history.last_recovery)
+            && (!newest.recovery_history.can_replace(copy.recovery_history.last_recovery)
+                || newest.recovery_history.is_outlived_by(copy.max_timestamp))
     });
     let describe_copy = |copy: &ReplicaStatus| ConflictingCopy {
         server: copy.member.server,
@@ -320,6 +324,8 @@ mod tests {
                 version_clock_offset: None,
                 recovery_history: Default::default(),
                 unix_time: None,
+                max_timestamp: Default::default(),
+                may_be_left_out: false,
             };
             Some((ServerId(server), status))
         });

@@ -6,6 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::id::{Lineage, LogIndex};
+use crate::time::CommitTimestamp;
+
+/// How far a commit timestamp may lead the clock of a later recovery's command: the lead of a restart
+/// election (R69), and the skew of correct clocks.
+const MAX_TIMESTAMP_LEAD: Duration = Duration::from_secs(1);
 
 /// Identifies a forced recovery of one partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +49,13 @@ impl RecoveryHistory {
     pub fn can_replace(&self, other: RecoveryId) -> bool {
         other.lineage < self.last_recovery.lineage
             && (other.is_initial() || self.superseded_recoveries.contains(&other))
+    }
+
+    /// Returns whether a copy of another lineage, whose highest commit timestamp is `max_timestamp`, has
+    /// served since the last recovery. No operator has accepted the loss of those commits.
+    pub fn is_outlived_by(&self, max_timestamp: CommitTimestamp) -> bool {
+        let limit = self.unix_time.saturating_add(MAX_TIMESTAMP_LEAD);
+        !self.unix_time.is_zero() && max_timestamp > CommitTimestamp::from_unix_time(limit)
     }
 
     /// Iterates over the last recovery and the superseded ones.

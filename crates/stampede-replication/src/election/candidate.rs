@@ -51,6 +51,8 @@ pub struct Candidate {
     pub overdue_election: Option<Box<Self>>,
     /// Whether it counts only the overdue votes until its timer expires, in favor of another candidate.
     pub has_yielded: bool,
+    /// Whether a grant has come from a process that cannot have missed a recovery in a pause (R19).
+    pub has_unpaused_voter: bool,
 }
 
 impl Candidate {
@@ -69,6 +71,7 @@ impl Candidate {
             ceiling_expiry: Timestamp::default(),
             overdue_election: None,
             has_yielded: false,
+            has_unpaused_voter: false,
         }
     }
 
@@ -128,6 +131,7 @@ impl Candidate {
             // In a handover the voter has compared its log with the old primary's, not with this one.
             if vote.is_granted && vote.last <= self.last {
                 self.grants.push((voter, vote.is_no_state));
+                self.has_unpaused_voter |= !vote.may_be_left_out;
             }
         }
         is_relevant
@@ -165,7 +169,9 @@ impl Candidate {
 
     /// Returns the kind of election that the grants of a pre-vote would win, if any.
     pub fn find_winnable_kind(&self) -> Option<ElectionKind> {
-        if self.has_member_quorum() {
+        // If only paused members answer, an operator may have recovered the partition from a silent one.
+        let is_complete = self.grants.len() == self.configuration.iterate_servers().count();
+        if self.has_member_quorum() && (self.has_unpaused_voter || is_complete) {
             return Some(ElectionKind::Ordinary);
         }
         let voters = self.grants.iter().map(|(voter, _)| *voter);

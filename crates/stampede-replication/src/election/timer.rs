@@ -63,6 +63,13 @@ impl ElectionTimer {
         }
     }
 
+    /// Returns whether the replica has had no primary since a pause in which a recovery may have left it out.
+    pub fn may_be_left_out(&self, copy: &LocalCopy) -> bool {
+        copy.last_pause.is_some_and(|(epoch, end_time)| {
+            copy.log.get_last_position().epoch <= epoch && self.last_primary_contact < end_time
+        })
+    }
+
     pub fn has_campaigned(&self) -> bool {
         self.campaign_count > 0
     }

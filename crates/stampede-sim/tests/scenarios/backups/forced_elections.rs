@@ -4,6 +4,7 @@
 //! enforce themselves.
 
 mod conflicting_recoveries;
+mod left_out_servers;
 mod returning_servers;
 
 use std::time::Duration;

@@ -190,8 +190,9 @@ fn format_plan(plan: &RecoveryPlan) -> String {
     let mut continuations = partitions.iter().filter_map(|plan| plan.continuation.as_ref());
     if continuations.any(|copy| !copy.conflicting_copies.is_empty()) {
         lines.push(
-            "\nConflicting copies stem from two recoveries that did not know of each other, and each may\n\
-             hold acknowledged commits. This plan keeps the later recovery, by the clocks of the commands.\n\
+            "\nConflicting copies stem from two recoveries that did not know of each other, or from servers\n\
+             that kept serving after a recovery left them out. Each side may hold acknowledged commits.\n\
+             This plan keeps the later recovery, by the clocks of the commands.\n\
              To keep the other, stop the servers that hold the later one, run the command again, and then\n\
              empty their disks."
                 .to_owned(),

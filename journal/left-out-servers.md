@@ -1,0 +1,31 @@
+# Servers that a lossy recovery left out served old rows, and their commits vanished
+
+**Found by** model testers of recovery.
+
+**How it showed.** Two members were paused during `recover --accept-data-loss`, and resumed while the recovered servers were down. They returned the old rows and acknowledged ten orders.
+When the groups met, the orders were discarded without a log line above `INFO`.
+
+**Cause.** After a long pause the two [waited 400 ms](concurrent-recoveries.md#servers-that-a-recovery-left-out) for news of a recovery, and then served. A copy that had seen no recovery obeyed any higher lineage.
+
+## Fix
+
+Both need cluster version 2.
+
+- **Paused members elect nobody alone.** A member that was paused for 4 s says so in its votes, until it has a primary again. An election needs one voter without that mark, or all servers of the configuration.
+  `recover` proposes `--trust-disks` otherwise, as for two restarted members.
+- **Later commits are a conflict.** Before a copy obeys a higher lineage, it reports its last entry and its highest commit timestamp. If that is over a second after the recovery, and the recovered log lacks the entry,
+  the partition stops (R22), and `recover` lists the copy. Earlier commits are the loss that the operator has accepted. Every replacement of such a copy logs an error.
+
+The first attempt exempted the voters of the recovery from that test, because their clocks may be ahead. A left-out primary then received the buffered request for its vote, and was exempt too. The log now decides.
+
+## What remains
+
+Two members that are cut off but keep running, or three that start again, still serve the old rows. Let the other servers fail in one run, and recover the partition in another. Those members have the same disks,
+clocks and messages in both, and in the first they must serve (P4, P6). `members_that_are_cut_off_during_a_recovery_commit_nothing` is expected to fail.
+
+Only the time separates an accepted loss from a later commit. So commits are discarded with just the error if they come within that second, if the left-out clocks are behind, or if the recovered side has had
+another recovery since. If those clocks are ahead, the partition can stop although nothing was committed; emptying the left-out servers avoids that.
+
+**Tests.** `forced_elections::left_out_servers`.
+
+**Cost.** If two members were paused together for 4 s while the third is down, the partition waits for the third or for `recover --trust-disks`, instead of for 400 ms. A conflict takes a second recovery.
