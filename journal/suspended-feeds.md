@@ -17,6 +17,9 @@ The acknowledgements after the cut are lost with the commits, so the cluster can
 A primary suspends a cursor that was last written before the partition's latest data loss. So the commands send no further request, and an interruption cannot omit one.
 The flag is per partition, so each segment's process gets the error. A consumer scans first and resumes afterward: in the other order, a crash between the two would hide the loss.
 
-**Limit.** The request to resume names no particular loss. A second lossy recovery during the consumer's scan is covered by the same request.
+**A second loss during the scan.** A model tester of anomalies showed that the request to resume also cleared a loss after the consumer's scan. Each error now names a history id, a hash of the last data loss
+of every partition, and a resumption must name the id from before the scan. It sends each partition the index that went into that hash, so a loss during the call is refused too.
+A client keeps the id of its first error, so the documented program of 0.2.0 is correct unchanged in all five languages. The command line and HTTP keep no state, and need the id as an argument.
+The time of the error was rejected as the id, because a lossy recovery may have any clock. The cost is one request to each partition for each such error, which so needs all of them available.
 
-**Tests.** `restored_feed_fails_in_every_interface_until_its_segment_is_resumed`, `only_a_lossy_recovery_suspends_a_feed`, `test_restored_feed_raises_until_it_is_resumed`.
+**Tests.** `resumption_does_not_clear_a_loss_after_the_error_that_preceded_the_scan`, `restored_feed_fails_in_every_interface_until_its_segment_is_resumed`, `only_a_lossy_recovery_suspends_a_feed`, `test_restored_feed_raises_until_it_is_resumed`.

@@ -7,6 +7,7 @@
 mod page_cursor;
 mod page_reader;
 mod poll_round;
+mod resumption;
 
 use std::collections::BTreeMap;
 
@@ -26,6 +27,8 @@ use stampede_protocol::{Row, RowRef};
 
 use self::page_cursor::PageCursor;
 use self::page_reader::PageReader;
+pub(crate) use self::resumption::ReportedHistories;
+pub use self::resumption::find_history_id;
 use crate::handshake::create_transport_error;
 use crate::{Client, Segment};
 
@@ -110,14 +113,14 @@ impl FeedConsumer {
         let Some(cursor) = &self.cursor else { return Ok(()) };
         let PageCursor { receipts, state, .. } = PageCursor::decode(&self.name, Some(cursor))?;
         let options = ReadOptions { feed_id: state.feed_id, max_bytes: None };
-        run_bounded(receipts.into_iter(), |(partition, receipt)| {
+        let results = run_bounded(receipts.into_iter(), |(partition, receipt)| {
             let (client, name, receipt) = (self.client.clone(), self.name.clone(), Some(receipt));
             let request = FeedRequest::Advance { name, receipt, needs_page: false, options };
             async move { client.call_feed(partition, &request).await }
         })
-        .await
-        .map(drop)
-        .map_err(convert_read_error)
+        .await;
+        let result = results.map(drop).map_err(convert_read_error);
+        self.client.record_history(&self.name, self.segment, result).await
     }
 }
 
@@ -175,20 +178,6 @@ impl Client {
         FeedConsumer { client: self.clone(), name: name.to_owned(), segment, cursor: None }
     }
 
-    /// Makes `segment` of the feed `name` readable again after a restore or a lossy recovery.
-    ///
-    /// Until then its reads fail with [`ErrorCode::FeedSuspended`], because the consumer may hold changes
-    /// that the cluster has lost. Correct its data from a scan of the tables first.
-    pub async fn resume_feed(&self, name: &str, segment: Segment) -> Result<(), Error> {
-        validate_feed_name(name)?;
-        let partitions = segment.iterate_partitions(self.get_partition_count().await?);
-        let resume_in_partition = |partition| {
-            let (client, request) = (self.clone(), FeedRequest::Resume(name.to_owned()));
-            async move { client.call_feed(partition, &request).await }
-        };
-        run_bounded(partitions, resume_in_partition).await.map(drop)
-    }
-
     /// Acknowledges the page that returned `cursor`, if any, and reads the next one.
     ///
     /// The calls of a consumer that keeps up are paced, so it needs no pause of its own. They poll each
@@ -201,12 +190,13 @@ impl Client {
         segment: Segment,
         cursor: Option<&[u8]>,
     ) -> Result<FeedPage, Error> {
-        PageReader::new(self, name, segment, cursor).await?.read_page(|_| Ok(())).await
+        let page = PageReader::new(self, name, segment, cursor).await?.read_page(|_| Ok(())).await;
+        self.record_history(name, segment, page).await
     }
 
     /// Like [`Self::read_feed_page`]. Before each batch of requests, it calls `reserve_bytes` with the
     /// highest encoded size of the changes that it then holds, and fails if that does. That size is at
-    /// most 2 MiB.
+    /// most 2 MiB. It serves other consumers, so only [`Self::resume_feed_history`] ends their suspension.
     pub async fn read_budgeted_feed_page(
         &self,
         name: &str,
@@ -214,11 +204,8 @@ impl Client {
         cursor: Option<&[u8]>,
         reserve_bytes: impl FnMut(usize) -> Result<(), Error>,
     ) -> Result<FeedPage, Error> {
-        PageReader::new(self, name, segment, cursor)
-            .await?
-            .limit_page_size()
-            .read_page(reserve_bytes)
-            .await
+        let reader = PageReader::new(self, name, segment, cursor).await?.limit_page_size();
+        self.add_history_id(name, reader.read_page(reserve_bytes).await).await
     }
 
     async fn attempt_creation(&self, definition: &FeedDefinition) -> Result<(), Error> {
@@ -290,7 +277,7 @@ async fn run_bounded<I, V, F: Future<Output = Result<V, Error>>>(
     results.collect::<Vec<_>>().await.into_iter().collect()
 }
 
-/// Gives the `error` of a [`FeedRequest::Advance`] its final code.
+/// Gives the `error` of a [`FeedRequest::Advance`] or a [`FeedRequest::Resume`] its final code.
 fn convert_read_error(error: Error) -> Error {
     match error.code {
         ErrorCode::ConditionFailed => Error { code: ErrorCode::FeedSuspended, ..error },

@@ -59,7 +59,7 @@ pub use asynchronous::{
     PreparedTransaction, ResendPolicy, TransactionHandle,
 };
 pub use connection::Connection;
-pub use feed::{Change, FeedConsumer, FeedPage};
+pub use feed::{Change, FeedConsumer, FeedPage, find_history_id};
 pub use key::IdempotencyKey;
 pub use loader::{BATCH_TIMEOUT, Loader};
 pub use options::{ClientOptions, CredentialFiles, Settings, TransactionOptions};

@@ -69,7 +69,7 @@ impl TableQuery {
 }
 
 /// A share of the partitions, so that several tasks or processes can divide a scan or a feed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Segment {
     index: u16,
     count: u16,

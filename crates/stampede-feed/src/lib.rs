@@ -29,7 +29,7 @@ use stampede_metadata::{decode_record, to_key};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
     CHANGE_GROUP_PREFIX, ChangePosition, FeedRequest, FeedStatus, FencingToken, MAX_FEED_COUNT,
-    ReadOptions,
+    ReadOptions, SuspensionState,
 };
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::LogIndex;
@@ -168,8 +168,17 @@ impl Feeds {
                 encode(&mut results, &self.delete_feed(primary, &name, token)?)
             }
             FeedRequest::List => encode(&mut results, &self.list_statuses()),
-            FeedRequest::Resume(name) => {
+            FeedRequest::InspectSuspension(name) => {
                 let index = self.find_readable_cursor(primary, &name, ReadOptions::default())?;
+                let (is_suspended, data_loss_index) =
+                    (self.cursors[index].is_suspended, context.data_loss_index);
+                encode(&mut results, &SuspensionState { is_suspended, data_loss_index });
+            }
+            FeedRequest::Resume(name, expected_index) => {
+                let index = self.find_readable_cursor(primary, &name, ReadOptions::default())?;
+                if expected_index.is_some_and(|expected| expected != context.data_loss_index) {
+                    return Err(create_suspension_error(primary, &name));
+                }
                 if std::mem::take(&mut self.cursors[index].is_suspended) {
                     self.cursors[index].log_state(primary);
                 }
@@ -327,7 +336,7 @@ fn create_suspension_error(primary: &PrimaryHandle, name: &str) -> Error {
     let message = format!(
         "feed {name:?} is suspended: a restore or a lossy recovery of partition {} may have lost \
          changes that it had delivered; compare the consumer's data with a scan of the feed's tables, \
-         and then resume the feed (stampede feed resume)",
+         and then resume the feed (stampede feed resume --history-id)",
         primary.get_partition()
     );
     Error::new(ErrorCode::ConditionFailed, message)

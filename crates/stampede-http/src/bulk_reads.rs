@@ -96,13 +96,17 @@ pub(crate) async fn read_feed(
 /// Resume a suspended feed
 ///
 /// A restore or a lossy recovery suspends a feed, because its consumer may hold changes that the cluster
-/// has lost. Correct the consumer's data from a scan of the tables first. Requires access to the feed.
+/// has lost. Correct the consumer's data from a scan of the tables first, and send the `history_id` of the
+/// error that preceded that scan. Requires access to the feed.
 #[utoipa::path(
     post,
     path = "/v1/feeds/resume",
     request_body = FeedResumeRequest,
     security(("token" = [])),
-    responses((status = 200, body = FeedResumeResponse, description = "The segment is readable")),
+    responses(
+        (status = 200, body = FeedResumeResponse, description = "The segment is readable"),
+        (status = 409, body = TransactionResponse, description = "`history_id` is absent or outdated; scan again"),
+    ),
 )]
 pub(crate) async fn resume_feed(
     State(gateway): State<Arc<Gateway>>,

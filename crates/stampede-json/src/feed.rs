@@ -42,6 +42,8 @@ impl FeedReadRequest {
 pub struct FeedResumeRequest {
     /// The name of the feed.
     pub feed: String,
+    /// The `history_id` of the `feed_suspended` error that preceded the consumer's scan.
+    history_id: Option<String>,
     /// Which of the `segment_count` shares of the feed to resume, from 0.
     #[serde(default)]
     segment: u16,
@@ -54,7 +56,8 @@ impl FeedResumeRequest {
     /// Carries out the request.
     pub async fn resume_feed(&self, client: &Client) -> Result<FeedResumeResponse, Error> {
         let segment = Segment::new(self.segment, self.segment_count.unwrap_or(1))?;
-        client.resume_feed(&self.feed, segment).await.map(|()| FeedResumeResponse {})
+        client.resume_feed_history(&self.feed, segment, self.history_id.as_deref()).await?;
+        Ok(FeedResumeResponse {})
     }
 }
 

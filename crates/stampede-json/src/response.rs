@@ -151,6 +151,9 @@ pub struct JsonError<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<Option<JsonRow>>>)]
     rows: Option<Vec<Option<RowView<'a>>>>,
+    /// With `feed_suspended`: what the resumption of the feed must name, after a scan of its tables.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history_id: Option<&'a str>,
     /// Whether the same request may succeed if it is sent again.
     retryable: bool,
     /// A human-readable description of the cause.
@@ -169,6 +172,7 @@ impl<'a> From<&'a Error> for JsonError<'a> {
             label: None,
             row,
             rows,
+            history_id: stampede_client::find_history_id(error),
             retryable: code.is_retryable(),
             message,
         }

@@ -58,8 +58,20 @@ pub enum FeedRequest {
     },
     /// The result is a [`FencingToken`] above all that the partition has issued.
     IssueToken,
-    /// Ends the suspension of the named feed, which follows a restore or a lossy recovery.
-    Resume(String),
+    /// Ends the suspension of the named feed, which follows a restore or a lossy recovery. With an index, it
+    /// answers `condition_failed` unless that is [`SuspensionState::data_loss_index`].
+    Resume(String, #[serde(deserialize_with = "read_trailing_field")] Option<LogIndex>),
+    /// The result is the [`SuspensionState`] of the named feed. Release 0.2.0 answers `invalid_request`.
+    InspectSuspension(String),
+}
+
+/// What the resumption of a feed in one partition depends on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SuspensionState {
+    /// Whether reads fail.
+    pub is_suspended: bool,
+    /// The partition's last restore or lossy recovery, or 0.
+    pub data_loss_index: LogIndex,
 }
 
 /// The incarnation that [`FeedRequest::Create`] starts.

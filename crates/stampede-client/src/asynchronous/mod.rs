@@ -28,6 +28,7 @@ pub use self::driver::{Command, ReplySender};
 use self::driver::{Machine, spawn_driver};
 pub use self::interactive::{AttemptEnd, InteractiveCommit, TransactionHandle};
 pub use self::resend::ResendPolicy;
+use crate::feed::ReportedHistories;
 use crate::handshake::create_transport_error;
 use crate::key::IdempotencyKey;
 use crate::machine::{PreparedId, Reply};
@@ -52,6 +53,7 @@ struct SharedClient {
     /// The error of [`Client::reject_requests`].
     rejection: SetOnce<Error>,
     call_count: AtomicU64,
+    reported_histories: ReportedHistories,
 }
 
 /// Awaits the reply to a request, which is always of the variant that belongs to the request.
@@ -94,8 +96,13 @@ impl Client {
                 runtime,
                 rejection: SetOnce::new(),
                 call_count: AtomicU64::new(0),
+                reported_histories: ReportedHistories::default(),
             }),
         }
+    }
+
+    pub(crate) fn get_reported_histories(&self) -> &ReportedHistories {
+        &self.shared.reported_histories
     }
 
     /// Creates a client and waits, up to the default timeout, until it has reached the cluster. The

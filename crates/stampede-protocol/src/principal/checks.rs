@@ -264,9 +264,9 @@ impl Principal {
             FeedRequest::Create(definition, _) => authorize_command("create", &definition.name),
             FeedRequest::Delete(name, _) => authorize_command("delete", name),
             FeedRequest::IssueToken => self.require_capability(Capability::Admin),
-            FeedRequest::Advance { name, .. } | FeedRequest::Resume(name) => {
-                self.require_feed(name)
-            }
+            FeedRequest::Advance { name, .. }
+            | FeedRequest::Resume(name, _)
+            | FeedRequest::InspectSuspension(name) => self.require_feed(name),
             FeedRequest::List => self.require_capability(Capability::Status),
         }
     }

@@ -155,12 +155,17 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
             retention_ms: _,
         }) => WRITERS,
         Request::Feed(bytes) => match decode(bytes).unwrap() {
-            FeedRequest::Advance { name, .. } | FeedRequest::Resume(name, ..) if name == FEED => {
+            FeedRequest::Advance { name, .. }
+            | FeedRequest::Resume(name, ..)
+            | FeedRequest::InspectSuspension(name)
+                if name == FEED =>
+            {
                 &[Grant::Feed]
             }
             FeedRequest::List => STATUS,
             FeedRequest::Advance { .. }
             | FeedRequest::Resume(..)
+            | FeedRequest::InspectSuspension(_)
             | FeedRequest::Create(..)
             | FeedRequest::Delete(..)
             | FeedRequest::IssueToken => ONLY_ADMIN,

@@ -64,7 +64,7 @@ pub fn is_feed_suspended(simulation: &mut Simulation, partition: PartitionId, na
 /// Resumes the feed `name` in `partition`, where it must be suspended.
 pub fn resume_feed(simulation: &mut Simulation, partition: PartitionId, name: &str) {
     assert!(is_feed_suspended(simulation, partition, name), "feed {name:?} is not suspended");
-    call_feed(simulation, partition, &FeedRequest::Resume(name.to_owned()));
+    call_feed(simulation, partition, &FeedRequest::Resume(name.to_owned(), None));
 }
 
 /// Reads and acknowledges all changes of the feed `name` in `partition`.

@@ -41,9 +41,13 @@ pub enum Action {
     /// Makes a feed readable again after a restore or a lossy recovery.
     ///
     /// Its consumer may hold changes that the cluster has lost. Correct its data with scan-table first.
+    /// Without --history-id, the command fails and prints the current one.
     Resume {
         /// The name of the feed
         name: String,
+        /// The history id in the error that preceded the scan. The command fails if data was lost since then
+        #[arg(long, value_name = "ID")]
+        history_id: Option<String>,
         #[command(flatten)]
         segment: SegmentArguments,
         #[command(flatten)]
@@ -109,8 +113,9 @@ pub async fn run(action: Action) -> anyhow::Result<()> {
             print_line(format!("feed {name:?} holds every change from now on"))
         }
         Action::Read(arguments) => read_feed(arguments).await,
-        Action::Resume { name, segment, cluster } => {
-            cluster.connect().await?.resume_feed(&name, segment.build_segment()?).await?;
+        Action::Resume { name, history_id, segment, cluster } => {
+            let (client, segment) = (cluster.connect().await?, segment.build_segment()?);
+            client.resume_feed_history(&name, segment, history_id.as_deref()).await?;
             print_line(format!("feed {name:?} continues at its cursor"))
         }
         Action::List { json, cluster } => {

@@ -10,7 +10,7 @@ use stampede_client::{
 use stampede_protocol::handshake::AccessLevel;
 
 use crate::harness::{
-    TestCluster, assert_command_fails, create_increment, run_on_cluster, wait_until,
+    TestCluster, assert_command_fails, create_increment, resume_feed, run_on_cluster, wait_until,
 };
 
 fn define_feed(name: &str, table: &str, max_bytes: u64) -> FeedDefinition {
@@ -111,7 +111,7 @@ async fn feeds_have_their_own_cursors_and_survive_a_restore() {
     drop(cluster);
     let target = TestCluster::start().await;
     run_on_cluster(&target, &["restore", "--input", path.to_str().unwrap()]).await;
-    run_on_cluster(&target, &["feed", "resume", "second"]).await;
+    resume_feed(&target, "second").await;
     let output = run_on_cluster(&target, &["feed", "read", "second"]).await;
     let lines: Vec<Value> = output.lines().map(|line| line.parse().unwrap()).collect();
     assert!(lines.len() == 40 && lines.iter().all(|line| line["row"]["count"] == 1), "{output}");

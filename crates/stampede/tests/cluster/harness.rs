@@ -146,6 +146,16 @@ pub async fn assert_command_fails(arguments: &[impl AsRef<std::ffi::OsStr>], exp
     assert!(!output.status.success() && stderr.contains(expected), "{}: {stderr}", output.status);
 }
 
+/// Resumes the suspended feed `name` with the history id that the command prints without one.
+pub async fn resume_feed(cluster: &TestCluster, name: &str) {
+    let addresses = cluster.get_addresses().join(",");
+    let output = run_command(&["feed", "resume", name, "--cluster", &addresses]).await;
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && stderr.contains("names no history id"), "{stderr}");
+    let history_id = stderr.split_whitespace().next_back().unwrap();
+    run_on_cluster(cluster, &["feed", "resume", name, "--history-id", history_id]).await;
+}
+
 /// Returns a transaction that adds 1 to the counter `key`.
 pub fn create_increment(key: &str) -> Transaction {
     let mut transaction = Transaction::new();

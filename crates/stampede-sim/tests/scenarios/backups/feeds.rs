@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use stampede_backup::recovery::Remedy;
+use stampede_client::{ErrorCode, Segment};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::feed::{ChangePage, ChangePosition, FeedRequest, ReadOptions};
 use stampede_protocol::frame::decode;
@@ -295,8 +296,42 @@ fn only_a_lossy_recovery_suspends_a_feed() {
         simulation.run_for(to_millis(62_000));
         simulation.migrate(HOME, simulation.get_members(HOME)[1]);
         assert_eq!(is_feed_suspended(&mut simulation, HOME, "deposits"), is_lossy);
-        call_feed(&mut simulation, HOME, &FeedRequest::Resume("deposits".into()));
+        call_feed(&mut simulation, HOME, &FeedRequest::Resume("deposits".into(), None));
         simulation.kill_server(simulation.get_members(HOME)[0]);
         assert_eq!(drain_feed(&mut simulation, HOME, "deposits").lost_count, 1);
     }
+}
+
+/// Loses two disks, and continues every partition from the third.
+fn recover_with_data_loss(simulation: &mut Simulation) {
+    let servers = simulation.list_servers();
+    simulation.run_for(to_millis(1000));
+    servers.iter().for_each(|&server| simulation.cut_power(server));
+    servers[1..].iter().for_each(|&server| simulation.damage_disk(server, DiskDamage::Erase));
+    servers.iter().for_each(|&server| simulation.start_server(server));
+    force_recovery(simulation, &servers, Remedy::AcceptDataLoss);
+    simulation.wait_until_healthy();
+}
+
+#[test]
+fn resumption_does_not_clear_a_loss_after_the_error_that_preceded_the_scan() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+    let call_consumer = |simulation: &mut Simulation, is_resumption: bool| {
+        let ticket = simulation.start_client_call(1, async move |client| match is_resumption {
+            true => client.resume_feed("deposits", Segment::ALL).await,
+            false => client.read_feed_page("deposits", Segment::ALL, None).await.map(drop),
+        });
+        simulation.wait_for_client_call(ticket).map_err(|error| error.code)
+    };
+    assert_eq!(call_consumer(&mut simulation, true), Ok(()));
+    recover_with_data_loss(&mut simulation);
+    assert_eq!(call_consumer(&mut simulation, false), Err(ErrorCode::FeedSuspended));
+    recover_with_data_loss(&mut simulation);
+    // A read during the scan does not replace the history id of the first error.
+    assert_eq!(call_consumer(&mut simulation, false), Err(ErrorCode::FeedSuspended));
+    assert_eq!(call_consumer(&mut simulation, true), Err(ErrorCode::FeedSuspended));
+    assert!(is_feed_suspended(&mut simulation, HOME, "deposits"));
+    assert_eq!(call_consumer(&mut simulation, true), Ok(()));
+    assert_eq!(call_consumer(&mut simulation, false), Ok(()));
 }

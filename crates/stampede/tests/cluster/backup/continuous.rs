@@ -15,7 +15,7 @@ use tokio::process::{Child, Command};
 
 use super::{CheckoutLoad, audit_checkouts, export_lines, get_path};
 use crate::harness::{
-    EXECUTABLE, TestCluster, create_increment, run_on_cluster, run_to_exit, wait_until,
+    EXECUTABLE, TestCluster, create_increment, resume_feed, run_on_cluster, run_to_exit, wait_until,
 };
 
 /// The location of a continuous backup, and the process that writes it.
@@ -182,7 +182,7 @@ async fn restore_until_a_time_has_its_keys_holds_and_feeds() {
         matches!(&lines[..], [order, stock] if order.contains("ann") && stock.contains(r#""available":0"#)),
         "{lines:?}"
     );
-    run_on_cluster(&target, &["feed", "resume", "sales"]).await;
+    resume_feed(&target, "sales").await;
     let changes = run_on_cluster(&target, &["feed", "read", "sales"]).await;
     assert!(changes.lines().count() == 1 && changes.contains("ann"), "{changes}");
 }

@@ -9,7 +9,8 @@ use stampede_protocol::feed::MIN_DATA_LOSS_INDEX_GAP;
 
 use super::{CheckoutLoad, get_path, increment_and_read_version};
 use crate::harness::{
-    TEST_TIMEOUT, TestCluster, assert_command_fails, create_increment, run_on_cluster, wait_until,
+    TEST_TIMEOUT, TestCluster, assert_command_fails, create_increment, resume_feed, run_on_cluster,
+    wait_until,
 };
 use crate::http::HttpClient;
 use crate::recover::wait_for_plan;
@@ -34,7 +35,7 @@ async fn restored_feed_repeats_changes_with_their_positions_and_versions() {
 
     let target = TestCluster::start().await;
     run_on_cluster(&target, &["restore", "--input", &path]).await;
-    run_on_cluster(&target, &["feed", "resume", "orders"]).await;
+    resume_feed(&target, "orders").await;
     let changes = read_changes(&target).await;
     assert!(!changes.is_empty());
     for (row_name, change) in changes {
@@ -46,7 +47,7 @@ async fn restored_feed_repeats_changes_with_their_positions_and_versions() {
 /// Commits a change, and returns the bits of its position above the timestamp. Only those order the
 /// positions of two clusters if a server's clock is ahead in the first.
 async fn commit_and_read_era(cluster: &TestCluster) -> u128 {
-    run_on_cluster(cluster, &["feed", "resume", "orders"]).await;
+    resume_feed(cluster, "orders").await;
     cluster.connect().await.execute(&create_increment("lamp")).await.unwrap();
     let (_, change) = read_changes(cluster).await.pop_last().unwrap();
     let digits = change["position"].as_str().unwrap().replace('-', "");
@@ -118,7 +119,17 @@ async fn restored_feed_fails_in_every_interface_until_its_segment_is_resumed() {
 
     let [first_segment, second_segment] =
         [0, 1].map(|segment| json!({"feed": NAME, "segment": segment, "segment_count": 2}));
-    assert_eq!(http_client.post("/v1/feeds/resume", first_segment.clone()).await.0, 200);
+    let (_, body) = http_client.post("/v1/feeds/read", first_segment.clone()).await;
+    let mut resumption = first_segment.clone();
+    for (history_id, expected_status) in
+        [(Value::Null, 409), (json!("0"), 409), (body["error"]["history_id"].clone(), 200)]
+    {
+        resumption["history_id"] = history_id;
+        assert_eq!(
+            http_client.post("/v1/feeds/resume", resumption.clone()).await.0,
+            expected_status
+        );
+    }
     assert_eq!(http_client.post("/v1/feeds/read", first_segment).await.0, 200);
     let (status, body) = http_client.post("/v1/feeds/read", second_segment).await;
     assert_eq!((status, &body["error"]["code"]), (409, &json!("feed_suspended")), "{body}");
@@ -126,7 +137,7 @@ async fn restored_feed_fails_in_every_interface_until_its_segment_is_resumed() {
     assert_command_fails(&["feed", "read", NAME, "--cluster", &addresses], "feed resume").await;
     assert_command_fails(&["feed", "resume", "absent", "--cluster", &addresses], "not exist").await;
 
-    run_on_cluster(&target, &["feed", "resume", NAME]).await;
+    resume_feed(&target, NAME).await;
     let change: Value = run_on_cluster(&target, &["feed", "read", NAME]).await.parse().unwrap();
     assert_eq!(change["key"], "kept");
 }

@@ -24,7 +24,7 @@ use super::format_5::{
 use super::format_6::FORMAT_6_FIXTURE;
 use crate::backup::export_lines;
 use crate::feeds::drain_feed;
-use crate::harness::{TEST_TIMEOUT, TestCluster, run_on_cluster, wait_until};
+use crate::harness::{TEST_TIMEOUT, TestCluster, resume_feed, run_on_cluster, wait_until};
 
 const FORMAT_3_FIXTURE: &str = "release-0.1.0";
 const FORMAT_4_FIXTURE: &str = "format-4";
@@ -325,7 +325,7 @@ async fn check_restore(fixture: &str) {
     let backup = copy_backup_with_current_time(fixture);
     run_on_cluster(&cluster, &["restore", "--input", backup.path().to_str().unwrap()]).await;
     for feed in cluster.connect().await.list_feeds().await.unwrap() {
-        run_on_cluster(&cluster, &["feed", "resume", &feed.definition.name]).await;
+        resume_feed(&cluster, &feed.definition.name).await;
     }
     let orders = audit_rows(&cluster).await;
     assert_eq!(orders, select_numbers(fixture, &["saved"]));
