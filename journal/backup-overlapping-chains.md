@@ -11,7 +11,11 @@
 
 **Tests.** `chain_that_ends_after_its_successor_holds_the_last_cut`, `restart_continues_the_previous_chain_until_it_reaches_the_next_base`.
 
-**Open.** The tester's script still found one gap in 228 restarts, on a loaded machine, and its output was lost. The script stops the backup just after its last restart,
-perhaps before the previous chain has caught up. 60 runs of only that step on a quieter machine showed none.
+**The last gap.** The script still found one in 228 restarts, about one for every ten runs. Each run stops the backup for good just after its last restart, as soon as the new chain is current, and the
+resumed previous chain can store its first manifest later than that. So the cause was the order of two writers: a new chain stored its first cut while its predecessor was up to a poll behind, and any
+stop for good in that moment left the gap. This was found by reading, because the output of that run was lost.
 
-**Cost.** A restore lists the manifests of one more chain, and fails if the store refuses that.
+A new chain now omits its cuts from its manifests until the previous one has durably reached its first time. So no kill can separate them. If the previous chain stalls for 5 s, the new one
+logs a warning and stores its cuts anyway, because the newest commits matter more. `new_base_stores_no_cut_before_the_previous_chain_reaches_it_or_times_out` blocks the previous chain.
+
+**Cost.** A base completes up to a second later. A restore lists the manifests of one more chain, and fails if the store refuses that.

@@ -8,15 +8,16 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use stampede_client::ClientOptions;
 use stampede_protocol::frame::encode;
+use stampede_protocol::time::CommitTimestamp;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use super::BackupMetrics;
 use super::location::{Chain, Location, Object};
 use super::manifest::{ChainEnd, ChainSummary, EntryRanges, FULL_POSITION_PERIOD, Manifest};
 use super::upload_limit::UploadLimit;
 use super::verify::verify_chain;
+use super::{BackupMetrics, format_time};
 use crate::BackupError;
 use crate::capture::{
     CaptureBatch, CaptureEvent, CaptureFailure, CaptureOptions, CaptureStream, Cut,
@@ -35,6 +36,10 @@ const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The time without a new cut after which a warning is logged, and the interval of all warnings.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
+/// How long a new chain omits its cuts while the previous one has not reached its first time. After that, the
+/// newest commits matter more than the times between the two chains.
+const OVERLAP_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Where a chain is written.
 #[derive(Clone)]
 pub(super) struct ChainOutput {
@@ -43,6 +48,8 @@ pub(super) struct ChainOutput {
     pub metrics: Arc<BackupMetrics>,
     pub max_manifest_bytes: u64,
     pub upload_limit: Arc<UploadLimit>,
+    /// The last stored timestamp of the oldest running chain, unless that has none.
+    pub previous_end: watch::Receiver<Option<CommitTimestamp>>,
     /// Set once the chain is found to have entries that release 0.2.0 may have omitted.
     pub has_unproven_entries: Arc<AtomicBool>,
 }
@@ -97,6 +104,8 @@ pub(super) struct ChainWriter {
     summary_sender: watch::Sender<ChainSummary>,
     manifest_count_sender: watch::Sender<u64>,
     last_cut_at: Instant,
+    /// When [`Self::must_await_overlap`] first returned true.
+    overlap_start: Option<Instant>,
     /// Since the last warning: the last failure, and the number of images after the base.
     last_failure: Option<CaptureFailure>,
     recopied_count: u64,
@@ -135,6 +144,7 @@ impl ChainWriter {
             open: OpenManifest::default(),
             opened_at: Instant::now(),
             last_cut_at: Instant::now(),
+            overlap_start: None,
             last_failure: None,
             recopied_count: 0,
         })
@@ -240,6 +250,7 @@ impl ChainWriter {
         }
         let OpenManifest { mut uploads, buffer, byte_count, cut, entries, .. } =
             std::mem::take(&mut self.open);
+        let cut = cut.filter(|&(cut, _)| !self.must_await_overlap(cut));
         (self.open.buffer, self.opened_at) = (buffer, Instant::now());
         let ChainEnd { next_sequence: sequence, checksum: previous_checksum, mut summary, .. } =
             self.end;
@@ -287,6 +298,28 @@ impl ChainWriter {
                 may_omit_entries: false,
             })
         }));
+    }
+
+    /// Returns whether `cut` would be the first of this chain, and leave a gap to the previous one if the command
+    /// then stopped.
+    fn must_await_overlap(&mut self, cut: Cut) -> bool {
+        let previous_end = *self.output.previous_end.borrow();
+        if self.end.summary.timestamps.is_some()
+            || previous_end.is_none_or(|end| end >= cut.min_timestamp)
+        {
+            return false;
+        }
+        let has_timed_out =
+            self.overlap_start.get_or_insert_with(Instant::now).elapsed() >= OVERLAP_TIMEOUT;
+        if has_timed_out {
+            tracing::warn!(
+                "the previous chain has not reached the start of {} within {OVERLAP_TIMEOUT:?}; the times just \
+                 before {} cannot be restored until it has",
+                self.output.chain,
+                format_time(cut.min_timestamp)
+            );
+        }
+        !has_timed_out
     }
 
     fn finish_manifest(&mut self, end: ChainEnd) {

@@ -79,6 +79,8 @@ struct Follower<'a> {
     ages: ChainAges,
     /// The chain with the newest cuts, and its successor while that copies its base.
     running_chains: Vec<RunningChain>,
+    /// Publishes [`ChainOutput::previous_end`].
+    previous_end: watch::Sender<Option<CommitTimestamp>>,
     writers: JoinSet<(Chain, BackupError)>,
     listings: JoinSet<Listing>,
     /// The tasks that delete or mark a chain.
@@ -103,6 +105,8 @@ pub async fn follow_cluster(
         ages: ChainAges::default(),
         chains,
         running_chains,
+        // It is unknown until all chains are read.
+        previous_end: watch::Sender::new(Some(CommitTimestamp::ZERO)),
         writers,
         listings,
         deletions,
@@ -209,6 +213,7 @@ impl Follower<'_> {
             metrics: Arc::clone(&self.metrics),
             max_manifest_bytes: self.options.max_manifest_bytes,
             upload_limit: Arc::default(),
+            previous_end: self.previous_end.subscribe(),
             has_unproven_entries: Arc::clone(&has_unproven_entries),
         };
         let writer = ChainWriter::connect(self.client_options, output, end).await?;
@@ -281,6 +286,8 @@ impl Follower<'_> {
                 tracing::info!("{chain} is complete, and restores from {}", format_time(first));
             }
         }
+        let oldest = self.running_chains.first().and_then(|running| self.chains[&running.chain]);
+        self.previous_end.send_replace(oldest.map(|[_, last]| last));
         if let [previous, newest] = &self.running_chains[..] {
             if let Some([first, _]) = self.chains[&newest.chain]
                 && self.chains[&previous.chain].is_none_or(|[_, last]| last >= first)

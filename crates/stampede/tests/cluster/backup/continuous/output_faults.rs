@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use stampede_backup::BackupError;
-use stampede_backup::continuous::{BackupMetrics, FollowOptions, Location, follow_cluster};
+use stampede_backup::continuous::{
+    BackupMetrics, FollowOptions, Location, follow_cluster, parse_time,
+};
 use stampede_client::ClientOptions;
 
 use super::super::{CheckoutLoad, audit_checkouts, export_lines};
@@ -150,4 +152,26 @@ async fn command_exits_when_another_starts_a_later_chain() {
     })
     .await;
     assert!(!backup.process.take().unwrap().wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn new_base_stores_no_cut_before_the_previous_chain_reaches_it_or_times_out() {
+    let (source, mut backup) = (TestCluster::start().await, ContinuousBackup::new());
+    backup.restart_command(&source, &["--base-interval", "4s"]).await;
+    wait_until("the base is complete", async || backup.read_log().contains("is complete")).await;
+    // A directory under the name of a manifest fails each attempt to write it.
+    let manifests = Path::new(&backup.location).join("base-00000001/manifests");
+    for sequence in 0..100 {
+        fs::create_dir(manifests.join(format!("{sequence:012}"))).ok();
+    }
+    let is_complete = async || backup.read_log().contains("base-00000002 is complete");
+    wait_until("the second base is complete", is_complete).await;
+    let log = backup.read_log();
+    let find_time = |text: &str| {
+        let line = log.lines().find(|line| line.contains(text)).expect(text);
+        parse_time(line.split_whitespace().next().unwrap()).unwrap()
+    };
+    let start = find_time("copying base-00000002");
+    assert!(find_time("base-00000002 is complete") >= start + Duration::from_secs(5));
+    assert!(find_time("the previous chain has not reached") >= start);
 }
