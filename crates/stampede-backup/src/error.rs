@@ -31,6 +31,11 @@ pub enum BackupError {
     /// A manifest exists that this command has not written.
     #[error("another command is writing this backup")]
     ConcurrentWriter,
+    /// Two writers could replace each other's objects.
+    #[error(
+        "the file system of the output supports neither hard links nor RENAME_NOREPLACE; use another output"
+    )]
+    UnsupportedFileSystem(#[source] std::io::Error),
     /// The chains of a location are those of different clusters.
     #[error("it holds the backups of two clusters, {0} and {1}; move one of them elsewhere")]
     MixedClusters(String, String),

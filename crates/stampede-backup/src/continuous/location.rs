@@ -19,6 +19,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::local_file::write_file;
 use crate::BackupError;
 use crate::file::FORMAT_VERSION;
 
@@ -173,10 +174,7 @@ impl Location {
         if !Self::is_url(name) {
             DirBuilder::new().recursive(true).mode(0o700).create(name)?;
             let store = LocalFileSystem::new_with_prefix(name)?;
-            return Ok(Self {
-                store: Arc::new(store.with_fsync(true)),
-                directory: Some(name.canonicalize()?),
-            });
+            return Ok(Self { store: Arc::new(store), directory: Some(name.canonicalize()?) });
         }
         let url = name.to_string_lossy();
         let parts =
@@ -330,22 +328,48 @@ impl Location {
         path: &Path,
         object: &Object,
     ) -> Result<(), BackupError> {
-        match self.store.put_opts(path, object.payload.clone(), PutMode::Create.into()).await {
+        match self.put_object(path, object, PutMode::Create).await {
             // An earlier attempt may have succeeded without an answer. S3 also answers so while one is
             // still under way, and then the read fails like any write.
-            Err(object_store::Error::AlreadyExists { .. }) => {
+            Err(BackupError::Store(object_store::Error::AlreadyExists { .. })) => {
                 let bytes = self.store.get(path).await?.bytes().await?;
                 if decode_object(path, &bytes)?.1 != object.checksum {
                     return Err(BackupError::ConcurrentWriter);
                 }
                 // That attempt may have failed to sync the directory.
                 if self.directory.is_some() {
-                    self.store.put(path, object.payload.clone()).await?;
+                    self.put_object(path, object, PutMode::Overwrite).await?;
                 }
                 Ok(())
             }
-            result => Ok(result.map(drop)?),
+            result => result,
         }
+    }
+
+    async fn put_object(
+        &self,
+        path: &Path,
+        object: &Object,
+        mode: PutMode,
+    ) -> Result<(), BackupError> {
+        let payload = object.payload.clone();
+        let Some(root) = self.directory.clone() else {
+            return Ok(self.store.put_opts(path, payload, mode.into()).await.map(drop)?);
+        };
+        let name = path.to_string();
+        let task = tokio::task::spawn_blocking(move || {
+            write_file(&root, &name, &payload, mode == PutMode::Overwrite)
+        });
+        let Err(error) = task.await.map_err(io::Error::from)? else { return Ok(()) };
+        Err(match error.kind() {
+            io::ErrorKind::Unsupported => BackupError::UnsupportedFileSystem(error),
+            io::ErrorKind::AlreadyExists => {
+                object_store::Error::AlreadyExists { path: path.to_string(), source: error.into() }
+                    .into()
+            }
+            _ => object_store::Error::Generic { store: "LocalFileSystem", source: error.into() }
+                .into(),
+        })
     }
 
     /// Tries to store `marker`. It only prevents a wrong message, so a full disk may refuse it.

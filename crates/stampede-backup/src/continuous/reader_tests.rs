@@ -240,3 +240,26 @@ async fn interrupted_deletion_is_no_damage_and_its_repetition_removes_staging_fi
     location.delete_chain(Chain(1)).await.unwrap();
     assert_eq!(location.list_chains().await.unwrap(), [Chain(2)]);
 }
+
+#[tokio::test]
+async fn new_object_needs_no_hard_link_and_replaces_no_other() {
+    use rustix::fs::inotify;
+
+    let directory = tempfile::tempdir().unwrap();
+    let (location, path) = (Location::open(directory.path()).unwrap(), "object".into());
+    let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    // A hard link raises `CREATE` instead.
+    inotify::add_watch(&watcher, directory.path(), inotify::WatchFlags::MOVED_TO).unwrap();
+    location.create_object(&path, &Object::encode(b"first")).await.unwrap();
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 1024];
+    assert_eq!(
+        inotify::Reader::new(&watcher, &mut buffer).next().unwrap().file_name(),
+        Some(c"object")
+    );
+
+    location.create_object(&path, &Object::encode(b"first")).await.unwrap();
+    let result = location.create_object(&path, &Object::encode(b"second")).await;
+    assert!(matches!(result, Err(BackupError::ConcurrentWriter)), "{result:?}");
+    assert_eq!(location.read_object(path).await.unwrap().0, b"first");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
