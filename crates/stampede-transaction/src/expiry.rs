@@ -215,7 +215,7 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     context.finish_dated_entry();
 }
 
-/// Adds the deletion of the overdue row `key`, unless it is already deleted, to the open entry. A row with
+/// Adds the deletion of the overdue row `key`, unless it is already deleted, to the log. A row with
 /// `on_expire` stays if the turn has no budget left, or if locks block that, whose rows then join `blocked`.
 pub(crate) fn delete_overdue_row(
     context: &mut Context,
@@ -229,6 +229,8 @@ pub(crate) fn delete_overdue_row(
     } else if let Some(record) = context.primary.get_state().get_store(Space::Rows).get(key) {
         if !StoredRow::has_on_expire(record.value) {
             context.statistics.counters.expired_row_count += 1;
+            // A cut includes an entry only if it includes all of its timestamps (R32).
+            context.primary.finish_entry();
             write_expiry(context, key, None);
         } else if !context.policies.budget.is_exhausted() {
             let updates = create_updates(key, decode_row(record.value).on_expire);

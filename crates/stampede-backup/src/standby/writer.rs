@@ -9,6 +9,7 @@ use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::standby::{CaptureProgress, Claim, Role, RoleReport, Stage, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
+use stampede_state::LogRecord;
 
 use super::source_check::ADDRESS_PARTITION;
 use super::{
@@ -56,7 +57,12 @@ impl StandbyBatch {
                     PartitionBatch { starts_image: true, records: Vec::new() };
                 self.cut = None;
             }
-            CaptureEvent::Image(id, records) | CaptureEvent::Log(id, records) => {
+            CaptureEvent::Image(id, records) => {
+                let output = &mut self.partitions[usize::from(id.0)].records;
+                self.byte_count += records.len();
+                append_without_timestamps(&records, output);
+            }
+            CaptureEvent::Log(id, records) => {
                 self.byte_count += records.len();
                 self.partitions[usize::from(id.0)].records.extend(records);
             }
@@ -179,6 +185,22 @@ impl StandbyWriter {
     }
 }
 
+/// Appends the image `records` to `output`. Every cut includes the whole image (R59), but its timestamp can be
+/// that of an undone entry, above the cut. A standby would take it for the end of that cut's prefix.
+fn append_without_timestamps(records: &[u8], output: &mut Vec<u8>) {
+    let mut remainder = records;
+    while !remainder.is_empty() {
+        let start = remainder;
+        match VersionedMutation::read(&mut remainder).map(|record| record.mutation) {
+            Ok(mutation)
+                if matches!(LogRecord::from_image(mutation), Some(LogRecord::Timestamp(_))) => {}
+            Ok(_) => output.extend_from_slice(&start[..start.len() - remainder.len()]),
+            // The standby refuses malformed records.
+            Err(_) => return output.extend_from_slice(start),
+        }
+    }
+}
+
 fn check_claimable(roles: &ClusterRoles, source: ClusterInfo) -> Result<(), StandbyError> {
     roles.check_source(source.id)?;
     if roles.has_promotion_begun() {
@@ -236,4 +258,25 @@ fn measure_part(records: &[u8]) -> usize {
         length = next_length;
     }
     records.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_snapshot::find_cut_offset;
+    use stampede_state::write_image_changes;
+
+    use super::*;
+
+    #[test]
+    fn undone_timestamp_in_an_image_does_not_end_the_prefix_of_a_cut() {
+        let (mut payload, mut records) = (Vec::new(), Vec::new());
+        LogRecord::Timestamp(CommitTimestamp(100)).write(&mut payload);
+        write_image_changes(7, &payload, &mut records);
+        let mut batch = StandbyBatch::new(1);
+        let cut = CommitTimestamp(99);
+        batch.add_event(CaptureEvent::Image(PartitionId(0), records.clone()));
+        assert_eq!(find_cut_offset(&batch.partitions[0].records, cut), None);
+        batch.add_event(CaptureEvent::Log(PartitionId(0), records));
+        assert_eq!(find_cut_offset(&batch.partitions[0].records, cut), Some(0));
+    }
 }

@@ -62,3 +62,24 @@ fn cut_has_the_lifetimes_of_its_time() {
     // The lifetime counts from the last logged clock, which is at most 250 ms older than the hold.
     assert!((TTL_MS - 20..=TTL_MS + 250).contains(&ttl_ms), "ttl_ms is {ttl_ms}");
 }
+
+#[test]
+fn cut_at_the_timestamp_of_an_expiry_includes_it() {
+    const ROW_COUNT: usize = 5;
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let mut capture = start_capture(&mut simulation);
+    create_feed(&mut simulation, "holds", &[TABLE], u64::MAX);
+    let (mut holds, key) = (Transaction::new(), simulation.find_key(HOME));
+    for number in 0..ROW_COUNT {
+        holds.put((TABLE, &key, &*number.to_string()), &Row::new()).set_ttl_ms(100);
+    }
+    simulation.execute(1, &holds).unwrap();
+    simulation.run_for(to_millis(1000));
+    let positions = drain_feed(&mut simulation, HOME, "holds").positions;
+    resume_capture(&mut capture, &mut simulation);
+
+    let row_counts = positions[ROW_COUNT..].iter().map(|position| {
+        capture.load_backup(position.get_timestamp().unwrap()).images[0].snapshot.get_row_count()
+    });
+    assert_eq!(Vec::from_iter(row_counts), [4, 3, 2, 1, 0]);
+}
