@@ -56,7 +56,8 @@ fn lost_uuid_never_commits_after_a_promotion_with_slow_clocks_that_ends_at_the_o
         )
     });
     start_promotion(standby);
-    wait_for_count(standby, &floor_count, 1);
+    // The servers learn the new generation only with their next report, which can take a second.
+    standby.wait_until("the command raises a floor", |_| floor_count.get() > 0);
     set_clocks(standby, 0);
     standby.restart_client(1, 0);
     assert_eq!(execute_deposit(standby, &key), Err(ErrorCode::KeyExpired));
