@@ -26,6 +26,14 @@ One rule (R70) replaces the host's clock by the **agreed time**, in `AgreedClock
 
 The driver reads the wall clock with the monotonic one after each input. A cut's timer checks the wall clock before it closes. A voter ignores a forced election until its ceiling has passed, and every principal waits for a `min_timestamp` that leads by over 100 ms.
 
+Commit times can still be ahead, after release 0.2.0 or a step of most clocks, so no duration is a difference of commit and wall time alone:
+
+| Use | Now |
+|---|---|
+| The lag of a standby, and the age of a backup | At least the monotonic time since the cut advanced |
+| `switchover` | Waits for a cut above the source's commit clocks |
+| `--until`, `--as-of` | Refuse a time whose manifest was stored before its cut, or whose cut is still in the future. They miss a lead that has passed if the modification time was lost, or came from a clock with the same error |
+
 **Failed attempt.** The first comparison waited for the failure detector's next check. That delayed the first commits after `init` by 25 ms and failed 20 scenarios, so a worker now pings at once.
 
 **Tests.** `clocks::agreed_time`, the unit tests of `AgreedClock`, and `timer_after_a_stall_closes_no_cut_ahead_of_the_wall_clock`. Random runs step the clock of a running server during their other faults, and assert that no commit clock leads.
@@ -33,7 +41,7 @@ The scenarios of R24 to R39 still make the servers adopt wrong clocks, because s
 
 ## Cost and limits
 
-A pong is 11 bytes longer, and each read of a socket reads one more clock. `recover` can take 0.5 s and one election timeout longer just after a crash. With over 100 ms between commit clocks, any client's request can wait for a cut.
+A pong is about 15 bytes longer, and each read of a socket reads one more clock. `recover` can take 0.5 s and one election timeout longer just after a crash. With over 100 ms between commit clocks, any client's request can wait for a cut.
 
 The majority is that of the servers that share partitions with a worker. If most of those are wrong together, nothing tells that from a correction. The cluster follows them, and `status` reports the lead once they are corrected.
 A floor of UUID keys that such a time has raised stays, because lowering it would let a deleted key commit again.

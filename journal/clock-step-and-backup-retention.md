@@ -7,8 +7,8 @@ With only a server's clock a year ahead for 2 s, no chain was deleted again, and
 
 **Fix.** A chain's age is monotonic time since its completion. A start estimates it from the stored cuts and the wall clock, and takes the lower value.
 A chain is deleted only when both that age and the commit timestamps allow it, and a base is due when either does.
-A restart while this machine's clock is ahead, after a cut with that time was stored, can still delete early: the process then has no correct clock.
+If the cluster and this machine share a wrong time server, a restart has no correct clock. So a stored chain that lasts over twice the base interval adds nothing to the ages, and a step deletes early by at most that much.
 
-**Test.** `no_single_clock_makes_a_chain_older_and_a_future_chain_ages` covers the ages, and the tester's two scripts their use.
+**Test.** `no_single_clock_makes_a_chain_older_and_a_future_chain_ages` and `step_of_all_clocks_makes_no_chain_older` cover the ages, and the tester's three scripts their use.
 
 **Cost.** A chain is kept longer by the duration of one base. While commit timestamps advance at half speed, it is kept for twice the retention.

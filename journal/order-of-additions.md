@@ -39,6 +39,20 @@ A participant that loses its quorum between its vote and the request leaves a co
 
 `reads::feed_order`, and four mutations. The model finds an inversion within 2,300 schedules without the wait, and within 84,000 if a recovered addition shares its row. It does not model resends or keys.
 
-## Limit
+## Other rows, and other ways to learn of a commit
 
-Two additions that were both prepared before `feed create` reached their partition are not ordered by this rule.
+A model tester of reads found two gaps, with one clock 100 ms ahead. A shipment preceded its order in the feed of one partition, because only additions asked for the wait.
+And a strict read of the home's rows revealed a commit whose response still waited, so the feed showed a balance of 100 that the row never held.
+
+Every write to a feed's table now asks for the wait. And until the confirmation, the home's worker exposes nothing from that timestamp on, by the means of R30: it counts no later acknowledgement and attaches nothing.
+That covers reads, feeds and the `Commit`s to other participants. Row locks instead would have held the hottest row for a round trip.
+
+An unbounded hold would let one failed server stop all others. So it ends after 20 ms if the server is suspected, and otherwise after the failure timeout. By then a clock that [agrees with its peers](agreed-time.md) has passed the commit by itself.
+The response still waits for the confirmation or the `Commit`.
+
+**Cost.** In a cluster with feeds, a slow participant delays all commits of the home's worker, and a crash stalls them for 20 ms. While a request is unconfirmed, followers forward no responses and strict reads need a cut.
+
+## Limits
+
+Two writes that were both prepared before `feed create` reached their partition are not ordered by this rule.
+If the primary of the home or of the participant changes before the `Commit` arrives, the new one has neither the hold nor the raised clock. The order of an acknowledged addition still holds. The other orders then need clocks that differ by less than that change takes.

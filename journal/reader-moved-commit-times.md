@@ -4,11 +4,11 @@
 
 **Cause.** A home raised its clock to a client's `min_timestamp`, which nothing proves that the cluster issued.
 
-**Fix.** A restricted principal raises a clock to at most 100 ms above the wall clock. With a higher timestamp its connection waits, while cuts fetch the other servers' clocks, as they do for strict reads. A read of the log continues without the timestamp.
+**Fix.** A client raises a clock to at most 100 ms above the wall clock. With a higher timestamp its connection waits, while cuts fetch the other servers' clocks, as they do for strict reads. A read of the log continues without the timestamp.
 The limit does not follow the commit clock, so requests cannot add up.
 
 **Rejected.** A refusal would starve a busy client beside a fast clock, because each retry carries a newer timestamp. The request that waits keeps its own.
 
 **Tests.** `reader_does_not_move_commit_times_ahead` and `writes_of_a_restricted_principal_ascend_promptly_beside_a_fast_clock`.
 
-**Cost.** With over 100 ms of skew, a restricted client's request can wait for a cut, in steps of 4 ms. The tokens that may write every table can still add 5 s.
+**Cost.** With over 100 ms of skew, a request can wait for a cut, in steps of 4 ms.

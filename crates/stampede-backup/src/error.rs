@@ -56,6 +56,13 @@ pub enum BackupError {
         /// The last earlier and the first later time that can be restored, as far as they exist.
         nearest: Vec<String>,
     },
+    /// The requested time is among commit times that were this far ahead of the wall clock.
+    #[error(
+        "commit times were {} s ahead of the wall clock there, so that time may omit commits that were \
+         acknowledged before it; pass a commit time with --commit-time, or no time for the end of the backup",
+        .0.as_secs()
+    )]
+    CommitTimesAhead(std::time::Duration),
     /// A later release wrote the file.
     #[error("the backup has format version {found}, but this release reads {supported}")]
     UnsupportedVersion {

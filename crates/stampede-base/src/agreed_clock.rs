@@ -105,7 +105,11 @@ impl AgreedClock {
     pub fn create_reading(&self, now: Timestamp, settings: &Settings) -> WallClockReading {
         let host_us = self.host_time.as_micros() as i64;
         let correction_us = self.get_unix_time(now, settings).as_micros() as i64 - host_us;
-        WallClockReading { host_us, correction_us: self.has_agreement().then_some(correction_us) }
+        WallClockReading {
+            host_us,
+            correction_us: self.has_agreement().then_some(correction_us),
+            process_time: now,
+        }
     }
 
     /// Returns `true` once, if the peers should be pinged for the first agreement.

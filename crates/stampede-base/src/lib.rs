@@ -9,6 +9,7 @@ mod coverage_marks;
 mod cuts;
 mod disk_batch;
 mod hash_index;
+mod lifetime_clock;
 pub mod prefetch;
 mod pressure;
 mod settings;
@@ -23,6 +24,7 @@ pub use cuts::{
 };
 pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, SyncReport};
 pub use hash_index::{HashIndex, KeyHash};
+pub use lifetime_clock::{LifetimeClock, RateSample};
 pub use pressure::{LogPressure, Pressure, Resources};
 pub use settings::{SendSettings, Settings, SettingsError, TurnBudgets};
 pub use stampede_pacing::AdmissionController;

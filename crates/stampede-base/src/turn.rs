@@ -9,11 +9,11 @@ use stampede_protocol::commit::CommitClock;
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
-use stampede_protocol::wall_clock::{ClockErrors, MAX_COMMIT_CLOCK_LEAD};
+use stampede_protocol::wall_clock::{ClockErrors, MAX_COMMIT_CLOCK_LEAD, WallClockReading};
 
 use crate::{
-    AgreedClock, CoverageMarks, CutStatus, Pressure, Resources, Settings, SharedCuts,
-    TransactionMetrics,
+    AgreedClock, CoverageMarks, CutStatus, LifetimeClock, Pressure, RateSample, Resources,
+    Settings, SharedCuts, TransactionMetrics,
 };
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
@@ -28,13 +28,17 @@ pub struct Turn {
     pub unix_time: Duration,
     /// The source of `unix_time`.
     pub agreed_clock: AgreedClock,
+    /// The time on which rows expire.
+    pub lifetime_clock: LifetimeClock,
     /// The source of votes and commit timestamps.
     pub commit_clock: CommitClock,
     /// A restart election in which this server votes raises the winner's clock at least to this (R28).
     pub durable_ceiling: CommitTimestamp,
     /// The cuts of the server, which all of its workers share.
     pub cuts: Arc<SharedCuts>,
-    /// A recent copy of their status.
+    /// The lowest commit of this worker that the clock of a participant with a feed may not have passed (R39).
+    pub hidden_timestamp: Option<CommitTimestamp>,
+    /// A recent copy of the status of the cuts.
     pub cut_status: CutStatus,
     /// This server process.
     pub member: Member,
@@ -70,9 +74,11 @@ impl Turn {
             start_time: now,
             unix_time: Duration::ZERO,
             agreed_clock: AgreedClock::default(),
+            lifetime_clock: LifetimeClock::new(now),
             commit_clock: CommitClock::default(),
             durable_ceiling: CommitTimestamp::ZERO,
             cuts: Arc::default(),
+            hidden_timestamp: None,
             cut_status: CutStatus::default(),
             member,
             worker_index,
@@ -93,7 +99,26 @@ impl Turn {
         if self.agreed_clock.has_agreement() {
             self.advance_commit_clock(now);
         }
+        self.lifetime_clock.advance_time(now, &self.cuts.clock_gain_us);
         self.now = now;
+    }
+
+    /// Records the `reading` with which `member` has answered this worker's ping from `sent_at`.
+    pub fn record_peer_clock(
+        &mut self,
+        member: Member,
+        reading: WallClockReading,
+        sent_at: Timestamp,
+    ) {
+        self.agreed_clock.record_sample(
+            (member.server, reading),
+            sent_at,
+            self.now,
+            &self.settings,
+        );
+        let sample = RateSample { sent_at, received_at: self.now, peer_time: reading.process_time };
+        self.lifetime_clock.record_sample(member, sample, &self.settings);
+        self.advance_time(self.now);
     }
 
     /// Returns the errors of this worker's clocks.
@@ -127,10 +152,17 @@ impl Turn {
         self.commit_clock.issue_timestamp()
     }
 
-    /// Returns whether outputs that depend on the worker's commits so far may leave now (R30).
+    /// Returns whether outputs that depend on the worker's commits so far may leave now (R30, R39).
     #[inline]
     pub fn try_expose_clock(&self) -> bool {
-        self.cuts.try_expose(self.commit_clock.get_latest(), self.now)
+        self.try_expose(self.commit_clock.get_latest())
+    }
+
+    /// Like [`Self::try_expose_clock`], for the commits up to `timestamp`.
+    #[inline]
+    pub fn try_expose(&self, timestamp: CommitTimestamp) -> bool {
+        self.hidden_timestamp.is_none_or(|hidden| timestamp < hidden)
+            && self.cuts.try_expose(timestamp, self.now)
     }
 
     /// Records that another primary may expose the commits that this worker knows of (R30).

@@ -70,13 +70,13 @@ impl FeedSlot {
         self.feeds.as_ref().is_some_and(|feeds| feeds.has_group(group))
     }
 
-    /// Returns whether one of `accesses` adds to a row in the table of a feed.
+    /// Returns whether one of `accesses` writes a row in the table of a feed.
     #[inline]
-    pub fn has_addition(&self, accesses: &[Access]) -> bool {
+    pub fn has_write(&self, accesses: &[Access]) -> bool {
         self.is_some()
-            && accesses
-                .iter()
-                .any(|access| access.mode == Mode::Add && self.has_group(access.key.group))
+            && accesses.iter().any(|access| {
+                (access.mode == Mode::Add || access.is_write()) && self.has_group(access.key.group)
+            })
     }
 
     /// Adds `change`, of the entry `index`, to `builder` if a feed has its table.

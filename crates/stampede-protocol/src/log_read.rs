@@ -65,10 +65,16 @@ pub struct LogRead {
     /// Whether the reader keeps running and resumes after an interruption. No other reader takes its lease.
     #[serde(deserialize_with = "read_trailing_field")]
     pub is_resumable: bool,
+    /// The lowest timestamp in [`LogPage::certified_cuts`].
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub min_cut: CommitTimestamp,
+    /// Whether the servers should run cuts for a while (R30).
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub demands_cuts: bool,
 }
 
 /// The answer to a [`LogRead`]. It leaves under R2, so its entries are committed.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogPage<'a> {
     /// The cluster of the primary.
     pub cluster_id: ClusterId,
@@ -89,6 +95,10 @@ pub struct LogPage<'a> {
     /// Servers that return to old disks repeat indexes and epochs, but not these. It is `None` below cluster version 2.
     #[serde(deserialize_with = "read_trailing_field")]
     pub history_ids: Option<[u64; 2]>,
+    /// Recent cuts up to `resolved_timestamp`, in ascending order, at which a strict read could read the whole
+    /// partition (R30). It is `None` in release 0.2.0.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub certified_cuts: Option<Vec<crate::cut::Cut>>,
 }
 
 /// A range of timestamps, at each of which the captured records yield the state of the whole cluster.

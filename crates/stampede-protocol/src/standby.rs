@@ -158,6 +158,12 @@ pub struct RoleReport {
     /// What has opened the partition, until [`StandbyRequest::Complete`]. It needs [`ClusterVersion::SECOND`].
     #[serde(deserialize_with = "read_trailing_field")]
     pub incomplete_opening: Option<OpeningCause>,
+    /// The commit clock of the primary.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub clock: CommitTimestamp,
+    /// A lower bound of the age of [`StandbyState::applied_cut`], in monotonic time.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub min_cut_age: std::time::Duration,
 }
 
 /// Why a partition has continued without some earlier commits.

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::time::Timestamp;
+
 /// A lead of the commit clock from this on is a problem. Clients and skew cause less.
 pub const MAX_COMMIT_CLOCK_LEAD: Duration = Duration::from_secs(1);
 
@@ -14,6 +16,8 @@ pub struct WallClockReading {
     pub host_us: i64,
     /// Its agreed time minus `host_us`, or `None` if it has none yet.
     pub correction_us: Option<i64>,
+    /// The monotonic clock of its process.
+    pub process_time: Timestamp,
 }
 
 /// The errors of a server's clocks. Each field is 0 within its tolerance.

@@ -1,6 +1,6 @@
 //! The clock of a partition, against which its rows expire.
 //!
-//! It runs with the monotonic time of the primary. Followers keep an estimate of it, and every
+//! It runs with the [`LifetimeClock`](stampede_base::LifetimeClock) of the primary. Followers keep an estimate of it, and every
 //! replica saves its own, so that the next primary continues where the last one stopped. An estimate
 //! may be behind but never ahead, so a lost message or record can only delay an expiry.
 
@@ -75,7 +75,10 @@ impl PartitionClock {
         followers: impl Iterator<Item = ServerId>,
         context: &mut Context<'_>,
     ) {
-        let Some(reading) = self.read_own_clock(epoch, context.turn.now) else { return };
+        let Some(reading) = self.read_own_clock(epoch, context.turn.lifetime_clock.get_time())
+        else {
+            return;
+        };
         for server in followers {
             context.send_message(server, partition, ReplicationMessage::Clock(reading));
         }
@@ -90,7 +93,9 @@ impl PartitionClock {
         candidate: ServerId,
         context: &mut Context<'_>,
     ) {
-        for reading in self.estimates.iterate_estimates(context.turn.now).rev() {
+        for reading in
+            self.estimates.iterate_estimates(context.turn.lifetime_clock.get_time()).rev()
+        {
             context.send_message(candidate, partition, ReplicationMessage::Clock(reading));
         }
     }
@@ -104,9 +109,9 @@ impl PartitionClock {
         context: &mut Context<'_>,
     ) {
         if is_from_primary {
-            self.estimates.record_primary_reading(reading, context.turn.now);
+            self.estimates.record_primary_reading(reading, context.turn.lifetime_clock.get_time());
         } else {
-            self.estimates.record_reading(reading, context.turn.now);
+            self.estimates.record_reading(reading, context.turn.lifetime_clock.get_time());
         }
         self.write_estimates(partition, context);
         // By then the reading is long overdue for renewal.
@@ -116,7 +121,9 @@ impl PartitionClock {
     /// Writes the estimates to disk. No message waits for these records.
     pub fn write_estimates(&self, partition: PartitionId, context: &mut Context<'_>) {
         let time = ProcessTime::from_turn(context.turn);
-        for reading in self.estimates.iterate_estimates(context.turn.now).rev() {
+        for reading in
+            self.estimates.iterate_estimates(context.turn.lifetime_clock.get_time()).rev()
+        {
             context.shared.disk.write_record(partition, &DiskRecord::Clock(reading, time));
         }
     }

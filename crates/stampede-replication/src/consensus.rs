@@ -247,7 +247,7 @@ impl Consensus {
         // Any other election counts only processes that have the clock of the last primary (R28).
         let needs_ceiling =
             matches!(request.kind, ElectionKind::Restart(_)) || request.last.index == 0;
-        let restart_delay = context.shared.ceiling.compute_restart_delay(context.turn);
+        let restart_delay = context.shared.ceiling.compute_restart_delay(context.turn, is_pre_vote);
         // A forced election has no pre-vote that waits for the ceiling (R69). Its command repeats the request.
         if needs_ceiling && !restart_delay.is_zero() {
             return;

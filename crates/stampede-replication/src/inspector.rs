@@ -65,7 +65,12 @@ impl<'a> ReplicaInspector<'a> {
 
     /// Returns the follower's estimate of the clock against which rows expire.
     pub fn estimate_clock_ms(self) -> Option<u64> {
-        let estimates = self.replica.copy.clock.estimates.iterate_estimates(self.view.turn.now);
+        let estimates = self
+            .replica
+            .copy
+            .clock
+            .estimates
+            .iterate_estimates(self.view.turn.lifetime_clock.get_time());
         estimates.map(|reading| reading.clock_ms).max()
     }
 

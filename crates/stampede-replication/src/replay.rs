@@ -72,7 +72,7 @@ impl ReplicaReplay {
                         .shared
                         .disk
                         .replayed_clocks
-                        .take_clock(copy.get_partition(), context.turn.now);
+                        .take_clock(copy.get_partition(), context.turn.lifetime_clock.get_time());
                 }
                 replay_part(&part, &mut self.fetched, copy, context)?;
             }
@@ -132,8 +132,11 @@ impl ReplicaReplay {
         let partition = copy.get_partition();
         // An old disk has a tombstone from before any number of later memberships (R5).
         copy.hard_state.is_no_state |= !copy.log.has_copy();
-        copy.clock.estimates =
-            context.shared.disk.replayed_clocks.take_clock(partition, context.turn.now);
+        copy.clock.estimates = context
+            .shared
+            .disk
+            .replayed_clocks
+            .take_clock(partition, context.turn.lifetime_clock.get_time());
         copy.clock.write_estimates(partition, context);
         consensus.watch_peers(copy, context);
         *consensus = Consensus::new(copy, context.get_view());

@@ -61,7 +61,7 @@ impl Context<'_> {
 
     #[inline]
     pub fn get_clock_ms(&self) -> u64 {
-        self.service.expiry.get_clock_ms(self.now)
+        self.service.expiry.get_clock_ms(self.messenger.turn.lifetime_clock.get_time())
     }
 
     /// Returns a timestamp above all that this worker has issued or seen.

@@ -15,7 +15,7 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionRequest};
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
-use stampede_transport::Outbox;
+use stampede_transport::{FailureDetector, Outbox};
 
 use crate::caller::Caller;
 use crate::concurrency::LockManager;
@@ -80,10 +80,20 @@ impl Engine {
         self.coordinator.follow_cuts(turn);
     }
 
-    /// Asks the servers of participants to pass the timestamps of this turn's commits (R39).
+    /// Asks the servers of participants to pass the timestamps of this turn's commits (R39). Returns when
+    /// [`Self::update_hidden_timestamp`] is due without an answer.
     #[inline]
-    pub fn request_clock_floors(&mut self, turn: &Turn, outbox: &mut Outbox) {
-        self.coordinator.attempts.peer_clocks.send_requests(turn.worker_index, outbox);
+    pub fn request_clock_floors(&mut self, turn: &Turn, outbox: &mut Outbox) -> Timestamp {
+        self.coordinator.attempts.peer_clocks.send_requests(turn, outbox)
+    }
+
+    /// Ends the hold of the commits that those servers have passed (R39).
+    #[inline]
+    pub fn update_hidden_timestamp(&mut self, turn: &mut Turn, peers: &FailureDetector) {
+        if turn.hidden_timestamp.is_some() {
+            turn.hidden_timestamp =
+                self.coordinator.attempts.peer_clocks.find_hidden_timestamp(turn, peers);
+        }
     }
 
     /// Records that `server` issues only timestamps above `floor`.
@@ -285,7 +295,7 @@ impl Engine {
                 Err(log_readers::create_marker_error())
             }
             TransactionRequest::ReadLog(bytes) => {
-                log_readers::handle_log_read(context, caller, bytes)
+                log_readers::handle_log_read(context, participant.get_deciders(), caller, bytes)
             }
             TransactionRequest::ReleaseLog(id) => log_readers::release_lease(context, caller, id),
             TransactionRequest::Standby(bytes) => standby::handle_request(context, caller, bytes),

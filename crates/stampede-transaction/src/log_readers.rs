@@ -29,6 +29,7 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::coordinator::{adopt_min_timestamp, must_await_timestamp};
 use crate::expiry::log_clock_if_used;
+use crate::participant::Deciders;
 use crate::service::Timer;
 
 /// The most leases of one access level, for resumable readers and for the others.
@@ -62,6 +63,7 @@ pub(crate) struct LogLease {
 /// Answers the encoded [`LogRead`] in `bytes`.
 pub(crate) fn handle_log_read(
     context: &mut Context,
+    deciders: &Deciders,
     caller: Caller,
     bytes: &[u8],
 ) -> Result<(), Error> {
@@ -83,6 +85,13 @@ pub(crate) fn handle_log_read(
     }
     let clock = context.issue_timestamp();
     let resolved_timestamp = context.resolve_timestamp();
+    // Nobody vouches for the commits that an earlier primary has applied.
+    let cut_range = request.min_cut.max(context.service.attach_timestamp)..=resolved_timestamp;
+    let turn = &context.messenger.turn;
+    let certified_cuts = deciders.list_certified_cuts(cut_range, &turn.cuts);
+    if request.demands_cuts {
+        turn.cuts.update(|barrier| barrier.record_demand(turn.now));
+    }
 
     let (max_bytes, mut records) = (request.max_bytes.min(MAX_LOG_PAGE_BYTES), Vec::new());
     let position = context.primary.read_log(request.after_index, max_bytes as usize, &mut records);
@@ -104,6 +113,7 @@ pub(crate) fn handle_log_read(
             [request.after_index, position.map_or(0, |position| position.index)]
                 .map(|index| record.find_history_id(index))
         }),
+        certified_cuts: Some(certified_cuts),
     };
     hold_value(context, caller, page);
     Ok(())

@@ -24,7 +24,7 @@ pub(crate) enum GatedMessage<'a> {
     Prepared {
         intent_index: LogIndex,
         digest: u32,
-        has_feed_addition: bool,
+        has_feed_write: bool,
         results: &'a [u8],
     },
     Rejected {
@@ -243,8 +243,8 @@ impl<'a> Messenger<'a> {
             if let GatedMessage::LateCommit(.., index) = message { Some(index) } else { None };
         let mut timestamp = self.turn.commit_clock.get_latest();
         let body = match message {
-            GatedMessage::Prepared { intent_index, digest, has_feed_addition, results } => {
-                CommitBody::Prepared { intent_index, digest, has_feed_addition, results }
+            GatedMessage::Prepared { intent_index, digest, has_feed_write, results } => {
+                CommitBody::Prepared { intent_index, digest, has_feed_write, results }
             }
             GatedMessage::Rejected { error, digest } => {
                 CommitBody::Rejected { error, digest: Some(digest) }

@@ -135,6 +135,10 @@ fn run_request(
     let mut entry = ImportEntry::new(context.primary.get_next_index());
     let record = apply_request(context, old_record.clone(), request, &mut entry)?;
     let has_work = entry.is_incomplete();
+    let get_applied_cut = |record: &RoleRecord| record.role.get_standby()?.applied_cut;
+    if get_applied_cut(&record) != get_applied_cut(&old_record) {
+        context.service.cut_applied_at = context.now;
+    }
     if record != old_record {
         let mut value = encode_role(&record.role);
         if record.successor.is_some() {
@@ -166,6 +170,8 @@ fn run_request(
         source_addresses: addresses.map(|record| String::from_utf8_lossy(record.value).into()),
         source_successor: source_role.and_then(|record| record.successor),
         incomplete_opening: find_incomplete_opening(context),
+        clock: context.messenger.turn.commit_clock.get_latest(),
+        min_cut_age: context.service.get_min_cut_age(context.now),
     };
     hold_value(context, caller, report);
     Ok(())

@@ -15,6 +15,7 @@ use stampede_protocol::routing::RoutingTable;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::TransactionResponse;
 
+use super::certified_cuts::CertifiedCuts;
 use super::history::HistoryTracker;
 use super::images::ImageStreams;
 use super::{
@@ -86,6 +87,7 @@ pub struct Capture {
     /// The timestamps between the last page of a primary and the first one of its successor. If all disks were
     /// rolled back in between, other partitions still hold undone commits, until their own next page.
     unconfirmed_ranges: Vec<Range<CommitTimestamp>>,
+    certified_cuts: CertifiedCuts,
     max_clock: CommitTimestamp,
     now: Timestamp,
     next_poll_at: Timestamp,
@@ -132,6 +134,7 @@ impl Capture {
         };
         Self {
             cluster_id,
+            certified_cuts: CertifiedCuts::new(position.partitions.len(), &options),
             options,
             reader_id: position.reader_id,
             partitions: position.partitions.iter().zip(0..).map(create_partition).collect(),
@@ -328,7 +331,8 @@ impl Capture {
         let Some(resolved_timestamp) = slowest.resolved_timestamp else { return };
         self.unconfirmed_ranges.retain(|range| range.end > resolved_timestamp);
         let starts = self.unconfirmed_ranges.iter().map(|range| range.start);
-        let timestamp = starts.fold(resolved_timestamp, CommitTimestamp::min);
+        let range = self.cut.min_timestamp..=starts.fold(resolved_timestamp, CommitTimestamp::min);
+        let Some(timestamp) = self.certified_cuts.choose_cut(range) else { return };
         if timestamp >= self.cut.min_timestamp && timestamp > self.cut.timestamp {
             self.cut.timestamp = timestamp;
             self.events.push_back(CaptureEvent::Cut(self.cut));
@@ -362,6 +366,8 @@ impl Capture {
                 min_timestamp: self.max_clock,
                 tables: self.options.tables.clone(),
                 is_resumable: self.options.is_resumable,
+                min_cut: self.certified_cuts.min_timestamp.max(self.cut.min_timestamp),
+                demands_cuts: !self.is_paused && self.certified_cuts.take_demand(self.now),
             };
             partition.pending_read = Some(PendingRead {
                 after_index: index,
@@ -473,6 +479,8 @@ impl Capture {
         self.emit_log(id, position.index, page.records);
         if page.resolved_timestamp.is_none() {
             self.schedule_read(id);
+        } else {
+            self.certified_cuts.record_cuts(id, page.certified_cuts, self.now);
         }
     }
 

@@ -1,9 +1,10 @@
 //! Follows the committed changes of all partitions while they serve, and names consistent cuts of them.
 //!
 //! Each partition is copied once, from any of its replicas. Its primary is then polled for the next
-//! entries and its resolved timestamp. The lowest of those timestamps is a cut (R32). [`Capture`] is the
+//! entries and its resolved timestamp. A cut is a certified one below all of those (R32). [`Capture`] is the
 //! protocol, without I/O, and [`CaptureStream`] runs it against a cluster.
 
+mod certified_cuts;
 pub(crate) mod connection;
 mod history;
 mod images;

@@ -1,6 +1,6 @@
 //! The ages of the complete chains, in monotonic time.
 //!
-//! One wall clock that is briefly ahead moves all later commit timestamps, and may be that of this machine too.
+//! A time server that is briefly ahead moves all later commit timestamps, and may be that of this machine too.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -15,17 +15,26 @@ pub(super) struct ChainAges(BTreeMap<Chain, (Duration, Instant)>);
 
 impl ChainAges {
     /// Estimates the ages of the stored `chains`, each with its first and its last timestamp, at `now`.
+    ///
+    /// A chain usually lasts for `base_interval`. One that lasts over twice as long holds an outage or a step of the
+    /// clocks, so it adds nothing to the ages.
     pub fn from_stored_chains(
         chains: &BTreeMap<Chain, Option<[CommitTimestamp; 2]>>,
         wall_clock: CommitTimestamp,
+        base_interval: Duration,
         now: Instant,
     ) -> Self {
         let last = chains.values().flatten().map(|&[_, last]| last).max().unwrap_or_default();
+        let (mut end, mut age) = (last.min(wall_clock), Duration::ZERO);
         let compute_age = |(&chain, timestamps): (&Chain, &Option<[CommitTimestamp; 2]>)| {
-            let age_ns = last.min(wall_clock).0.saturating_sub((*timestamps)?[0].0);
-            Some((chain, (Duration::from_nanos(age_ns), now)))
+            let start = end.min((*timestamps)?[0]);
+            let duration = Duration::from_nanos(std::mem::replace(&mut end, start).0 - start.0);
+            if duration <= base_interval.saturating_mul(2) {
+                age += duration;
+            }
+            Some((chain, (age, now)))
         };
-        Self(chains.iter().filter_map(compute_age).collect())
+        Self(chains.iter().rev().filter_map(compute_age).collect())
     }
 
     /// Records that `chain` is complete at `now`, unless it was so before.
@@ -46,6 +55,23 @@ impl ChainAges {
 mod tests {
     use super::*;
 
+    const BASE_INTERVAL: Duration = Duration::from_secs(30);
+
+    #[test]
+    fn step_of_all_clocks_makes_no_chain_older() {
+        let to_timestamp = |unix_s| CommitTimestamp::from_unix_time(Duration::from_secs(unix_s));
+        let (now, step_s) = (Instant::now(), 3_000_000);
+        let chains = [[100, 130], [130, step_s + 140], [step_s + 140, step_s + 150]];
+        let chains =
+            (1..).map(Chain).zip(chains.map(|times| Some(times.map(to_timestamp)))).collect();
+        let ages =
+            ChainAges::from_stored_chains(&chains, to_timestamp(step_s + 150), BASE_INTERVAL, now);
+        assert_eq!(
+            [1, 2, 3].map(|number| ages.get_age(Chain(number), now).as_secs()),
+            [40, 10, 10]
+        );
+    }
+
     #[test]
     fn no_single_clock_makes_a_chain_older_and_a_future_chain_ages() {
         let to_timestamp = |unix_s| CommitTimestamp::from_unix_time(Duration::from_secs(unix_s));
@@ -55,8 +81,12 @@ mod tests {
             let chains = [(1, [100, 130]), (2, [second_first_s; 2])];
             let chains =
                 chains.map(|(number, times)| (Chain(number), Some(times.map(to_timestamp))));
-            let mut ages =
-                ChainAges::from_stored_chains(&chains.into(), to_timestamp(wall_clock_s), start);
+            let mut ages = ChainAges::from_stored_chains(
+                &chains.into(),
+                to_timestamp(wall_clock_s),
+                BASE_INTERVAL,
+                start,
+            );
             for number in [2, 3] {
                 ages.record_completion(Chain(number), start + Duration::from_secs(4));
             }

@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 use std::io::Write;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use stampede_protocol::frame::decode_next;
 use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::time::CommitTimestamp;
+use stampede_protocol::wall_clock::MAX_COMMIT_CLOCK_LEAD;
 use stampede_state::select_table_records;
 
 use super::contiguity::{EntryTracker, LegacyGapDetector, UnprovenEntries};
@@ -16,6 +18,7 @@ use super::location::{Chain, Location, Marker, create_damage_error};
 use super::manifest::{read_cluster_id, read_manifest, read_manifests};
 use crate::assembler::FileAssembler;
 use crate::capture::{CaptureEvent, Cut};
+use crate::file::get_unix_time;
 use crate::{BackupError, ReportProgress};
 
 const DOWNLOAD_CONCURRENCY: usize = 32;
@@ -28,6 +31,8 @@ type ObjectName = (Path, u64);
 pub struct ExtractOptions<'a> {
     /// The timestamp of the state, or `None` for the last cut.
     pub timestamp: Option<CommitTimestamp>,
+    /// Whether `timestamp` is meant as a commit time, even where those were ahead of the wall clock.
+    pub is_commit_time: bool,
     /// Unless this is empty, the output holds only what an export of these tables needs.
     pub tables: &'a [String],
     /// Whether [`BackupError::PossibleGap`] is only a warning.
@@ -55,6 +60,7 @@ struct Plan {
 #[derive(Default)]
 struct CutSearch {
     timestamp: Option<CommitTimestamp>,
+    is_commit_time: bool,
     /// The nearest timestamps that can be restored, among the manifests so far.
     earlier: Option<CommitTimestamp>,
     later: Option<CommitTimestamp>,
@@ -181,12 +187,31 @@ impl CutSearch {
                     break;
                 }
                 Some(timestamp) => {
+                    if !self.is_commit_time {
+                        let path = chain.locate_manifest(manifest.sequence);
+                        check_commit_clock_lead(location, &path, cut.timestamp).await?;
+                    }
                     last_plan = Some(Plan { cut: Cut { timestamp, ..cut }, ..plan });
                     break;
                 }
             }
         }
         Ok(last_plan.map(|plan| (plan, contents)))
+    }
+}
+
+/// Fails if `cut` was ahead of the wall clock when the manifest `path` was stored. The commits that were
+/// acknowledged by a time then have later commit times (R70).
+async fn check_commit_clock_lead(
+    location: &Location,
+    path: &Path,
+    cut: CommitTimestamp,
+) -> Result<(), BackupError> {
+    // The clock of the storage may have been ahead too.
+    let stored_time = location.read_modification_time(path).await?.min(get_unix_time());
+    match Duration::from_nanos(cut.0).saturating_sub(stored_time) {
+        lead if lead >= MAX_COMMIT_CLOCK_LEAD => Err(BackupError::CommitTimesAhead(lead)),
+        _ => Ok(()),
     }
 }
 
@@ -198,8 +223,8 @@ pub async fn extract_backup(
     output: impl Write + Send + 'static,
     report: ReportProgress<'_>,
 ) -> Result<Vec<String>, BackupError> {
-    let ExtractOptions { timestamp, tables, is_gap_accepted } = options;
-    let mut search = CutSearch { timestamp, ..CutSearch::default() };
+    let ExtractOptions { timestamp, is_commit_time, tables, is_gap_accepted } = options;
+    let mut search = CutSearch { timestamp, is_commit_time, ..CutSearch::default() };
     let (plan, ChainContents { objects, mut unproven_entries }) =
         search.search_location(location).await?;
     let (paths, (first_index, mut remaining_count)) =

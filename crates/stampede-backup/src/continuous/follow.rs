@@ -169,7 +169,12 @@ impl Follower<'_> {
             }
         }
         let wall_clock = CommitTimestamp::from_unix_time(get_unix_time());
-        self.ages = ChainAges::from_stored_chains(&self.chains, wall_clock, Instant::now());
+        self.ages = ChainAges::from_stored_chains(
+            &self.chains,
+            wall_clock,
+            self.options.base_interval,
+            Instant::now(),
+        );
         self.running_chains.sort_by_key(|running| running.chain);
         if self.running_chains.last().is_none_or(|running| Some(running.chain) != last_chain) {
             self.start_chain(new_chain).await?;

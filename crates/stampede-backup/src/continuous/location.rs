@@ -322,6 +322,15 @@ impl Location {
         task.await.map_err(io::Error::from)?
     }
 
+    /// Returns when `path` was stored, as the time since 1970 on the clock of the storage.
+    pub(super) async fn read_modification_time(
+        &self,
+        path: &Path,
+    ) -> Result<std::time::Duration, BackupError> {
+        let time = std::time::SystemTime::from(self.store.head(path).await?.last_modified);
+        Ok(time.duration_since(std::time::UNIX_EPOCH).unwrap_or_default())
+    }
+
     /// Stores `object` durably as `path`. Fails if another object has that path.
     pub(super) async fn create_object(
         &self,

@@ -1,7 +1,8 @@
 //! The metrics of a continuous backup.
 
+use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -17,6 +18,8 @@ pub struct BackupMetrics {
     pub(super) write_failure_count: Counter,
     pub(super) recopied_count: Counter,
     newest_cut_seconds: Gauge<f64, AtomicU64>,
+    /// When `newest_cut_seconds` last rose. It bounds the age even if commit times are ahead.
+    newest_cut_at: Mutex<Option<Instant>>,
     oldest_cut_seconds: Gauge<f64, AtomicU64>,
     start_time: StartTime,
 }
@@ -34,7 +37,9 @@ impl BackupMetrics {
     /// Returns the metrics in the OpenMetrics text format.
     pub fn encode_text(&self) -> String {
         let mut registry = Registry::with_prefix("stampede_backup");
-        let age = (get_unix_time().as_secs_f64() - self.newest_cut_seconds.get()).max(0.0);
+        let newest_cut_at = *self.newest_cut_at.lock().expect("a panic aborts the process");
+        let min_age = newest_cut_at.map_or(0.0, |time| time.elapsed().as_secs_f64());
+        let age = (get_unix_time().as_secs_f64() - self.newest_cut_seconds.get()).max(min_age);
         registry.register(
             "age_seconds",
             "The time since the newest stored cut, or since 1970",
@@ -76,7 +81,10 @@ impl BackupMetrics {
     }
 
     pub(super) fn record_cut(&self, timestamp: CommitTimestamp) {
-        self.newest_cut_seconds.set(to_seconds(timestamp).max(self.newest_cut_seconds.get()));
+        if to_seconds(timestamp) > self.newest_cut_seconds.get() {
+            self.newest_cut_seconds.set(to_seconds(timestamp));
+            *self.newest_cut_at.lock().expect("a panic aborts the process") = Some(Instant::now());
+        }
     }
 
     /// Lowers the newest cut to `timestamp`, because the later ones are lost.
@@ -91,4 +99,19 @@ impl BackupMetrics {
 
 fn to_seconds(timestamp: CommitTimestamp) -> f64 {
     Duration::from_nanos(timestamp.0).as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cut_in_the_future_ages() {
+        let metrics = BackupMetrics::default();
+        metrics.record_cut(CommitTimestamp::MAX);
+        std::thread::sleep(Duration::from_millis(10));
+        let text = metrics.encode_text();
+        let age = text.lines().find_map(|line| line.strip_prefix("stampede_backup_age_seconds "));
+        assert!(age.unwrap().parse::<f64>().unwrap() >= 0.01, "{text}");
+    }
 }

@@ -263,3 +263,28 @@ async fn new_object_needs_no_hard_link_and_replaces_no_other() {
     assert_eq!(location.read_object(path).await.unwrap().0, b"first");
     assert_eq!(directory.path().read_dir().unwrap().count(), 1);
 }
+
+#[tokio::test]
+async fn time_among_commit_times_that_were_ahead_must_be_a_commit_time() {
+    let (directory, now) =
+        (TempDir::new().unwrap(), crate::file::get_unix_time().as_nanos() as u64);
+    let (mut chain, hour_ns) = (TestChain::new(&directory, 1, 10), 3_600_000_000_000);
+    chain.append_manifest(0..=1, 1, now - 2 * hour_ns).await;
+    chain.append_manifest(2..=2, 2, now - hour_ns).await;
+    chain.append_manifest(3..=3, 3, now + hour_ns).await;
+    // The second cut is in the past by now, but was not when it was stored.
+    let path = directory.path().join(Chain(1).locate_manifest(1).as_ref());
+    let stored_time = std::time::UNIX_EPOCH + std::time::Duration::from_nanos(now - 2 * hour_ns);
+    fs::File::open(path).unwrap().set_modified(stored_time).unwrap();
+    assert_eq!(extract_timestamp(&directory, Some(20)).await.unwrap(), 20);
+    for timestamp in [now - hour_ns, now] {
+        let error = extract_timestamp(&directory, Some(timestamp)).await.unwrap_err();
+        assert!(matches!(error, BackupError::CommitTimesAhead(_)), "{error}");
+        let options = ExtractOptions {
+            timestamp: Some(CommitTimestamp(timestamp)),
+            is_commit_time: true,
+            ..Default::default()
+        };
+        assert_eq!(extract_with(&directory, options).await.unwrap().0, timestamp);
+    }
+}

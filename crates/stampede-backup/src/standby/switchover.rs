@@ -6,11 +6,9 @@ use stampede_client::Client;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::standby::Promotion;
 use stampede_protocol::time::CommitTimestamp;
-use stampede_protocol::transaction::TransactionRequest;
 
 use super::fence::{check_successor, claim_fence, supports_claims};
 use super::{ClusterRoles, StandbyError, promote_standby, set_fenced};
-use crate::cluster::query_primary;
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,8 +26,7 @@ pub async fn switch_over(source: &Client, standby: &Client) -> Result<Promotion,
         return Err(StandbyError::SourceNotUpgraded);
     }
     // The source keeps serving until the standby has shown that it follows.
-    let unix_time = query_primary(source, PartitionId(0), TransactionRequest::GetUnixTime).await?;
-    let present = CommitTimestamp::from_unix_time(unix_time);
+    let present = source_roles.0.iter().map(|report| report.clock).max().unwrap_or_default();
     // A promotion that has begun must hold the fence of an earlier call.
     let min_cut = match roles.has_promotion_begun() {
         true => source_roles.find_fence().ok_or(StandbyError::PromotedEarlier)?,

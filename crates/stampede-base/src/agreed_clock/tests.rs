@@ -16,6 +16,8 @@ impl Fixture {
     fn with_agreement() -> Self {
         let mut fixture = Self::default();
         fixture.receive_pongs(&[(1, 0), (2, 0)]);
+        // A worker calls this in every turn.
+        fixture.clock.take_sample_request(fixture.now, &Settings::default());
         fixture
     }
 
@@ -31,7 +33,10 @@ impl Fixture {
         self.advance_time(ROUND_TRIP);
         for &(server, error_ms) in pongs {
             let host_us = ORIGIN_US + sent_at.0 as i64 + 100 + error_ms * 1000;
-            let reading = (ServerId(server), WallClockReading { host_us, correction_us: None });
+            let reading = (
+                ServerId(server),
+                WallClockReading { host_us, correction_us: None, process_time: sent_at },
+            );
             self.clock.record_sample(reading, sent_at, self.now, &Settings::default());
         }
     }
@@ -113,7 +118,11 @@ fn late_pongs_contradict_no_clock() {
     let mut fixture = Fixture::default();
     fixture.advance_time(Duration::from_secs(3));
     for server in [1, 2, 1, 2].map(ServerId) {
-        let reading = WallClockReading { host_us: ORIGIN_US + 100, correction_us: Some(0) };
+        let reading = WallClockReading {
+            host_us: ORIGIN_US + 100,
+            correction_us: Some(0),
+            process_time: Timestamp(100),
+        };
         let settings = &Settings::default();
         fixture.clock.record_sample((server, reading), Timestamp(0), fixture.now, settings);
         assert_eq!(fixture.measure_error_ms(), 0);

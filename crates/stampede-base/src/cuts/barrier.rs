@@ -1,11 +1,13 @@
 //! The state machine by which one server closes, seals and certifies cuts (R30).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use stampede_protocol::consistency::MAX_CLIENT_LEAD;
 use stampede_protocol::cut::{Cut, CutNotice, CutStep, MemberDigest};
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
@@ -31,6 +33,10 @@ const PEER_DEMAND_PERIOD_COUNT: u32 = 4;
 const MAX_MISSED_COUNT: u32 = 3;
 /// The number of cuts that a server remembers.
 const MAX_CUT_COUNT: usize = 32;
+/// A server keeps the certified cuts at multiples of this for longer, until a capture has polled every partition.
+const HISTORY_PERIOD: Duration = MIN_CUT_PERIOD.saturating_mul(4);
+/// Their number, which covers two seconds.
+const MAX_HISTORY_LENGTH: usize = 128;
 
 /// What the worker that advances the barrier knows.
 #[derive(Clone, Copy)]
@@ -125,6 +131,8 @@ pub struct CutBarrier {
     /// No higher timestamp has left the server. It is the open cut, or else the lowest that may follow.
     pub(super) exposure_limit: CommitTimestamp,
     records: BTreeMap<CommitTimestamp, CutRecord>,
+    /// Some certified cuts in ascending order, each with its sorted members.
+    history: VecDeque<(Cut, Arc<[Incarnation]>)>,
     /// The configurations in which a successor of each of the server's primaries could be elected.
     configurations: BTreeMap<PartitionId, Vec<Configuration>>,
     /// Members that are known to include a quorum of each of `configurations`.
@@ -153,6 +161,7 @@ impl Default for CutBarrier {
             last_closed_at: Timestamp::default(),
             exposure_limit: CommitTimestamp::ZERO + MIN_CUT_PERIOD,
             records: BTreeMap::new(),
+            history: VecDeque::new(),
             configurations: BTreeMap::new(),
             quorum_digest: None,
             missed_counts: BTreeMap::new(),
@@ -183,6 +192,14 @@ impl CutBarrier {
     pub fn find_members(&self, cut: Cut) -> Option<&[Member]> {
         let record = self.records.get(&cut.timestamp)?;
         (record.digest == Some(cut.members)).then_some(&record.members)
+    }
+
+    /// Returns the certified cuts in `range` that this server has kept, each with its sorted members.
+    pub fn list_certified_cuts(
+        &self,
+        range: RangeInclusive<CommitTimestamp>,
+    ) -> Vec<(Cut, Arc<[Incarnation]>)> {
+        self.history.iter().filter(|(cut, _)| range.contains(&cut.timestamp)).cloned().collect()
     }
 
     /// Returns whether `server` has answered the last cut in time.
@@ -434,6 +451,13 @@ impl CutBarrier {
             self.status.certified = Cut { timestamp, members: digest };
             self.status.uncertified_since = None;
             self.backoff.uncertified_count = 0;
+            if timestamp == round_up(timestamp, HISTORY_PERIOD) {
+                let mut members =
+                    Vec::from_iter(record.members.iter().map(|member| member.incarnation));
+                members.sort_unstable();
+                self.history.drain(..self.history.len().saturating_sub(MAX_HISTORY_LENGTH - 1));
+                self.history.push_back((self.status.certified, members.into()));
+            }
         }
     }
 }

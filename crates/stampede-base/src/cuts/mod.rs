@@ -21,6 +21,8 @@ pub use self::barrier::{CutBarrier, CutInput, CutStatus, MAX_SMALL_CLUSTER_SIZE,
 /// The [`CutBarrier`] of a server, and copies of the values that its workers read without its lock.
 #[derive(Debug, Default)]
 pub struct SharedCuts {
+    /// What the [`LifetimeClock`](crate::LifetimeClock) of each worker subtracts from the monotonic time.
+    pub(crate) clock_gain_us: AtomicU64,
     last_closed: AtomicU64,
     /// At least `last_closed`.
     clock_floor: AtomicU64,

@@ -194,10 +194,7 @@ impl Worker {
             PeerMessage::Pong(Heartbeat { worker_index, sent_at, wall_clock }) => {
                 if worker_index == environment.turn.worker_index {
                     if let Some(reading) = wall_clock {
-                        let turn = &mut environment.turn;
-                        let sample = (sender.server, reading);
-                        turn.agreed_clock.record_sample(sample, sent_at, turn.now, &turn.settings);
-                        turn.advance_time(turn.now);
+                        environment.turn.record_peer_clock(sender, reading, sent_at);
                     }
                     self.handle_pong(sender, sent_at);
                 } else if worker_index < environment.view.info.worker_count {

@@ -116,9 +116,9 @@ impl Worker {
     /// Adds the owned partitions with `indexes` to `metrics`.
     pub(super) fn add_partition_metrics(&self, indexes: Range<usize>, metrics: &mut WorkerMetrics) {
         let environment = &self.environment;
-        let replicas =
-            self.partitions.iterate_range(indexes.clone()).map(|partition| &partition.replica);
-        for replica in replicas.filter(|replica| replica.has_copy()) {
+        let partitions = self.partitions.iterate_range(indexes.clone());
+        for partition in partitions.filter(|partition| partition.replica.has_copy()) {
+            let replica = &partition.replica;
             let count_records = |space| replica.get_state().count_records(space) as u64;
             metrics.replica_count += 1;
             metrics.primaryless_count +=
@@ -136,7 +136,11 @@ impl Worker {
                         let cut_time =
                             Duration::from_nanos(standby.applied_cut.unwrap_or_default().0);
                         let lag = environment.turn.unix_time.saturating_sub(cut_time);
-                        metrics.standby_lag = metrics.standby_lag.max(lag);
+                        let service = partition.service.get_transactions();
+                        let min_lag =
+                            service.map(|service| service.get_min_cut_age(environment.turn.now));
+                        metrics.standby_lag =
+                            metrics.standby_lag.max(lag).max(min_lag.unwrap_or_default());
                         metrics.standby_count += 1;
                     }
                     Role::Fenced(_) => metrics.fenced_count += 1,

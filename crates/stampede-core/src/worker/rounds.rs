@@ -23,7 +23,7 @@ use crate::{Environment, Origin};
 #[derive(Default)]
 pub(super) struct RoundDispatcher {
     accepted: Vec<SentPart>,
-    /// The acknowledgements that wait for the seal of a cut, each with its sender and the clock of its batch.
+    /// The acknowledgements that wait for the seal of a cut or for R39, each with its sender and the clock of its batch.
     held: VecDeque<(Member, BatchAcknowledgement, CommitTimestamp)>,
     forwarded_parts: Vec<u8>,
     forwarded_frame: Vec<u8>,
@@ -94,7 +94,7 @@ impl RoundDispatcher {
             peers.record_acknowledgement(follower.server, turn.now);
             let Some(clock) = replication.batches.find_clock(acknowledgement.id) else { return };
             // Every output that the acknowledgement releases was held before its batch left (R2, R30).
-            if turn.cuts.try_expose(clock, turn.now) {
+            if turn.try_expose(clock) {
                 self.count_acknowledgement(follower, acknowledgement, partitions, environment);
             } else {
                 self.held.push_back((follower, *acknowledgement, clock));
@@ -115,14 +115,14 @@ impl RoundDispatcher {
             let Some(held @ (follower, acknowledgement, clock)) = self.held.pop_front() else {
                 break;
             };
-            if environment.turn.cuts.try_expose(clock, environment.turn.now) {
+            if environment.turn.try_expose(clock) {
                 self.count_acknowledgement(follower, &acknowledgement, partitions, environment);
             } else {
                 self.held.push_back(held);
             }
         }
-        if !self.held.is_empty() {
-            let turn = &mut environment.turn;
+        let turn = &mut environment.turn;
+        if self.held.iter().any(|&(.., clock)| !turn.cuts.is_exposable(clock)) {
             turn.record_mark(Mark::OutputAwaitedCut);
             turn.cuts.update(|barrier| barrier.record_hold(turn.now));
         }

@@ -199,7 +199,7 @@ impl ServiceSlot {
             Some(Service::Transactions(service)) if service.get_epoch() == replica.get_epoch() => {
                 service
             }
-            _ => PartitionService::new(&mut replica.get_primary_handle(), environment.turn.now),
+            _ => PartitionService::new(&mut replica.get_primary_handle(), &environment.turn),
         };
         engine.attach_partition(borrow_partition(&mut service, replica, environment));
         self.service = Some(Service::Transactions(service));

@@ -91,9 +91,9 @@ impl Worker {
         self.replicate_writes();
         let maintenance_deadline = self.run_maintenance();
         let Environment { turn, peers, outbox, replication, .. } = &mut self.environment;
-        self.engine.request_clock_floors(turn, outbox);
+        let floor_deadline = self.engine.request_clock_floors(turn, outbox);
         let receipt_deadline = replication.finish_turn(turn, peers, outbox);
-        let cut_deadline = self.cuts.finish_turn(&mut self.environment);
+        let cut_deadline = self.cuts.finish_turn(&mut self.environment).min(floor_deadline);
         self.persist_records(io);
         let output_deadline = self.transmit_output(io).min(receipt_deadline).min(cut_deadline);
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
@@ -154,6 +154,8 @@ impl Worker {
     #[inline]
     fn follow_cuts(&mut self) {
         self.cuts.advance_if_due(&mut self.environment);
+        let Environment { turn, peers, .. } = &mut self.environment;
+        self.engine.update_hidden_timestamp(turn, peers);
         self.rounds.resume_acknowledgements(&mut self.partitions, &mut self.environment);
         self.engine.follow_cuts(&self.environment.turn);
     }

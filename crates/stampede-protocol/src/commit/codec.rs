@@ -32,7 +32,7 @@ const READ: u8 = 14;
 /// The two most frequent kinds of [`ReadMessage`].
 const READ_CUT: u8 = 30;
 const READ_RESULTS: u8 = 31;
-const PREPARED_FEED_ADDITION: u8 = 15;
+const PREPARED_FEED_WRITE: u8 = 15;
 const COMMIT_WITH_BINDINGS: u8 = 16;
 
 /// The start of every message. Results or an error follow, up to the end of the frame.
@@ -77,8 +77,8 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Abort => (ABORT, 0),
             CommitBody::Release(reservation) => (RELEASE, reservation),
             CommitBody::Running => (RUNNING, 0),
-            CommitBody::Prepared { intent_index, has_feed_addition: true, .. } => {
-                (PREPARED_FEED_ADDITION, intent_index)
+            CommitBody::Prepared { intent_index, has_feed_write: true, .. } => {
+                (PREPARED_FEED_WRITE, intent_index)
             }
             CommitBody::Prepared { intent_index, .. } => (PREPARED, intent_index),
             CommitBody::Rejected { digest, .. } => (REJECTED, digest.map_or(u64::MAX, u64::from)),
@@ -182,12 +182,12 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         ABORT => CommitBody::Abort,
         RELEASE => CommitBody::Release(argument),
         RUNNING => CommitBody::Running,
-        PREPARED | PREPARED_FEED_ADDITION => {
+        PREPARED | PREPARED_FEED_WRITE => {
             let (digest, results) = U32::ref_from_prefix(remainder).ok()?;
             CommitBody::Prepared {
                 intent_index: argument,
                 digest: digest.get(),
-                has_feed_addition: header.kind == PREPARED_FEED_ADDITION,
+                has_feed_write: header.kind == PREPARED_FEED_WRITE,
                 results,
             }
         }
@@ -281,13 +281,13 @@ mod tests {
             CommitBody::Prepared {
                 intent_index: 5,
                 digest: 16,
-                has_feed_addition: false,
+                has_feed_write: false,
                 results: b"row",
             },
             CommitBody::Prepared {
                 intent_index: 5,
                 digest: 16,
-                has_feed_addition: true,
+                has_feed_write: true,
                 results: b"",
             },
             CommitBody::Rejected {

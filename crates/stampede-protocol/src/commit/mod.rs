@@ -56,8 +56,8 @@ pub enum CommitBody<'a> {
         intent_index: LogIndex,
         /// See [`AttemptId::compute_digest`].
         digest: u32,
-        /// Whether the intent adds to a row in the table of a feed (R39).
-        has_feed_addition: bool,
+        /// Whether the intent writes a row in the table of a feed (R39).
+        has_feed_write: bool,
         /// The encoded results of the participant's operations.
         results: &'a [u8],
     },

@@ -175,6 +175,9 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
                 // A lease displaces only those of the same precedence, and keeps the log only within its budget.
                 reader_id: _,
                 is_resumable: _,
+                // Any strict read of a busy row makes the servers run cuts too.
+                min_cut: _,
+                demands_cuts: _,
                 retained_index: _,
                 // The page holds only `tables`.
                 after_index: _,

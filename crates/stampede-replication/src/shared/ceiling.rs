@@ -29,7 +29,7 @@ pub struct ClockCeiling {
     logged: (CommitTimestamp, u64),
     /// The highest ceiling of the server's earlier processes.
     pub(crate) replayed: CommitTimestamp,
-    /// When a correct wall clock has passed `replayed`.
+    /// When a correct wall clock has passed `replayed` at the latest.
     replayed_expiry: Option<Timestamp>,
 }
 
@@ -49,13 +49,15 @@ impl ClockCeiling {
 
     /// Returns the time until the commit clock passes the replayed ceiling (R69). All results end within one
     /// [`CEILING_LEAD`], even if the wall clock is wrong.
-    pub(crate) fn compute_restart_delay(&mut self, turn: &Turn) -> Duration {
-        // The commit clock of a new process follows no wall clock yet (R70).
-        let clock =
-            turn.commit_clock.get_latest().max(CommitTimestamp::from_unix_time(turn.unix_time));
-        let lead_ns = self.replayed.0.saturating_sub(clock.0);
-        let lead = Duration::from_nanos(lead_ns).min(CEILING_LEAD);
-        *self.replayed_expiry.get_or_insert(turn.now + lead) - turn.now
+    ///
+    /// Only the estimate in a pre-vote may rest on a clock that no peer has confirmed (R70).
+    pub(crate) fn compute_restart_delay(&mut self, turn: &Turn, is_pre_vote: bool) -> Duration {
+        let mut clock = turn.commit_clock.get_latest();
+        if is_pre_vote {
+            clock = clock.max(CommitTimestamp::from_unix_time(turn.unix_time));
+        }
+        let lead = Duration::from_nanos(self.replayed.0.saturating_sub(clock.0));
+        lead.min(*self.replayed_expiry.get_or_insert(turn.now + CEILING_LEAD) - turn.now)
     }
 
     /// Returns the highest ceiling that `disk` has synced.

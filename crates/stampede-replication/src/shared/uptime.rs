@@ -27,7 +27,7 @@ pub struct ProcessTime {
 
 impl ProcessTime {
     pub fn from_turn(turn: &Turn) -> Self {
-        Self { incarnation: turn.member.incarnation, time: turn.now }
+        Self { incarnation: turn.member.incarnation, time: turn.lifetime_clock.get_time() }
     }
 }
 

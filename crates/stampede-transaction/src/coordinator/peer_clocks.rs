@@ -2,24 +2,45 @@
 //!
 //! A lost request or confirmation is not repeated. A later one covers it, and so does the acknowledgement of a
 //! `Commit`.
+//!
+//! A read of the home's rows, or a `Commit` to another participant, would reveal a commit too. So the worker holds
+//! all outputs that follow it until the confirmation, which usually precedes the replication of the decision.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use stampede_base::{Settings, Turn};
 use stampede_protocol::commit::ClockFloor;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::time::CommitTimestamp;
-use stampede_transport::{Destination, Outbox};
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_transport::{Destination, FailureDetector, Outbox};
 
 use crate::job::Job;
+
+/// The request of one turn to one server.
+struct FloorRequest {
+    server: ServerId,
+    first_timestamp: CommitTimestamp,
+    last_timestamp: CommitTimestamp,
+}
+
+/// Returns how long outputs wait for a server that has failed, and for any other. After the first time, a clock that
+/// agrees with its peers has passed the commit by itself (R70).
+fn get_hold_limits(settings: &Settings) -> [Duration; 2] {
+    let max_skew = settings.max_clock_offset.saturating_mul(2);
+    [max_skew.min(settings.failure_timeout), settings.failure_timeout]
+}
 
 #[derive(Default)]
 pub(crate) struct PeerClocks {
     /// The decisions that wait for each server, in ascending order of their timestamps.
     waiters: FxHashMap<ServerId, VecDeque<(CommitTimestamp, Job)>>,
     /// The requests of this turn.
-    requests: Vec<(ServerId, CommitTimestamp)>,
+    requests: Vec<FloorRequest>,
+    /// The earlier ones that hold the worker's outputs, each with the time at which it was sent.
+    unconfirmed_requests: Vec<(FloorRequest, Timestamp)>,
     /// The decisions that have an output to send.
     pub(super) jobs: VecDeque<Job>,
 }
@@ -29,18 +50,49 @@ impl PeerClocks {
     #[inline]
     pub(super) fn add_waiter(&mut self, server: ServerId, timestamp: CommitTimestamp, job: Job) {
         self.waiters.entry(server).or_default().push_back((timestamp, job));
-        match self.requests.iter_mut().find(|request| request.0 == server) {
-            Some(request) => request.1 = timestamp,
-            None => self.requests.push((server, timestamp)),
+        match self.requests.iter_mut().find(|request| request.server == server) {
+            Some(request) => request.last_timestamp = timestamp,
+            None => self.requests.push(FloorRequest {
+                server,
+                first_timestamp: timestamp,
+                last_timestamp: timestamp,
+            }),
         }
     }
 
+    /// Returns when the next hold may end without a confirmation.
     #[inline]
-    pub fn send_requests(&mut self, worker_index: u16, outbox: &mut Outbox) {
-        while let Some((server, timestamp)) = self.requests.pop() {
-            let request = PeerMessage::RaiseClock(ClockFloor { worker_index, timestamp });
-            outbox.send(Destination::Server(server), PartitionId::NONE, &request);
+    pub fn send_requests(&mut self, turn: &Turn, outbox: &mut Outbox) -> Timestamp {
+        while let Some(request) = self.requests.pop() {
+            let floor =
+                ClockFloor { worker_index: turn.worker_index, timestamp: request.last_timestamp };
+            outbox.send(
+                Destination::Server(request.server),
+                PartitionId::NONE,
+                &PeerMessage::RaiseClock(floor),
+            );
+            self.unconfirmed_requests.push((request, turn.now));
         }
+        let deadlines = self
+            .unconfirmed_requests
+            .iter()
+            .flat_map(|&(_, sent_at)| get_hold_limits(&turn.settings).map(|limit| sent_at + limit));
+        deadlines.filter(|&deadline| deadline > turn.start_time).min().unwrap_or(Timestamp::NEVER)
+    }
+
+    /// Ends the holds that have reached their limit, and returns the lowest timestamp of the others.
+    pub fn find_hidden_timestamp(
+        &mut self,
+        turn: &Turn,
+        peers: &FailureDetector,
+    ) -> Option<CommitTimestamp> {
+        let [failed_limit, limit] = get_hold_limits(&turn.settings);
+        self.unconfirmed_requests.retain(|(request, sent_at)| {
+            turn.start_time
+                < *sent_at + if peers.is_unreachable(request.server) { failed_limit } else { limit }
+        });
+        let requests = self.unconfirmed_requests.iter().map(|(request, _)| request);
+        requests.chain(&self.requests).map(|request| request.first_timestamp).min()
     }
 
     /// Iterates over the jobs of the waiters of `server` up to `floor`.
@@ -60,6 +112,8 @@ impl PeerClocks {
         floor: CommitTimestamp,
         mut is_due: impl FnMut(Job) -> bool,
     ) {
+        self.unconfirmed_requests
+            .retain(|(request, _)| request.server != server || request.last_timestamp > floor);
         let Some(waiters) = self.waiters.get_mut(&server) else { return };
         while let Some((_, job)) = waiters.pop_front_if(|waiter| waiter.0 <= floor) {
             if is_due(job) {

@@ -1,6 +1,6 @@
-//! The report of a commit that has added to a row of a feed in a participant (R39).
+//! The report of a commit that has written a row of a feed in a participant (R39).
 //!
-//! Until its `Commit` arrives, the participant admits other additions to that row, with timestamps from its own
+//! Until its `Commit` arrives, the participant admits other writes to the feed, with timestamps from its own
 //! clock. So nobody learns of the commit before that clock has passed the commit timestamp. The home asks for
 //! that while it replicates the decision.
 
@@ -137,19 +137,19 @@ impl PendingReport {
 }
 
 impl Task {
-    /// Returns the participants on other servers that have added to a row of a feed, and whether one on
+    /// Returns the participants on other servers that have written a row of a feed, and whether one on
     /// `own_server` has.
     #[inline]
     pub fn list_awaited_clocks(&self, own_server: ServerId) -> (AwaitedClocks, bool) {
-        let (mut awaited, mut has_local_addition) = (AwaitedClocks::new(), false);
-        for voter in self.votes.get_voters().iter().filter(|voter| voter.has_feed_addition) {
+        let (mut awaited, mut has_local_write) = (AwaitedClocks::new(), false);
+        for voter in self.votes.get_voters().iter().filter(|voter| voter.has_feed_write) {
             if voter.server == Some(own_server) {
-                has_local_addition = true;
+                has_local_write = true;
             } else {
                 awaited.push((voter.share.partition, voter.server));
             }
         }
-        (awaited, has_local_addition)
+        (awaited, has_local_write)
     }
 
     /// Finds the idempotency key that the transaction writes.

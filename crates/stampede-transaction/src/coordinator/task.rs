@@ -331,14 +331,14 @@ impl Task {
             CommitBody::Prepared {
                 intent_index,
                 digest,
-                has_feed_addition,
+                has_feed_write,
                 results: vote_results,
             } if voter.is_awaited() && intent_index > voter.revoked_index => {
                 if digest != sender.attempt.compute_digest(self.plan.get_operations(&voter.share)) {
                     return self.abort_transaction(context, create_mismatch_error(sender));
                 }
                 self.record_vote(context, sender, index, intent_index, vote_results)
-                    .has_feed_addition = has_feed_addition;
+                    .has_feed_write = has_feed_write;
                 if is_failure_result(vote_results) {
                     self.record_failed_vote(index);
                 }
@@ -540,7 +540,7 @@ impl Task {
             bindings = bind_transaction(context, self.plan.get_request(), execution)?;
         }
         admit_reply(context, self.identity.id, execution, self.deadline)?;
-        let (awaited, has_local_addition) =
+        let (awaited, has_local_write) =
             self.list_awaited_clocks(context.messenger.turn.member.server);
         let (callers, waiting_callers) =
             self.callers.split_at(if awaited.is_empty() { self.callers.len() } else { 0 });
@@ -557,8 +557,11 @@ impl Task {
         context.statistics.counters.multi_partition_count += u64::from(has_participants);
         // The conclusion has issued the commit timestamp last.
         let timestamp = context.messenger.turn.commit_clock.get_latest();
-        if has_local_addition {
+        if has_local_write {
             context.messenger.turn.cuts.raise_clock_floor(timestamp);
+        }
+        if !awaited.is_empty() {
+            context.messenger.turn.hidden_timestamp.get_or_insert(timestamp);
         }
         let report_condition = (self.identity.id.filter(|_| !awaited.is_empty()))
             .map(|id| ReportCondition { id, key: self.locate_key(context) });

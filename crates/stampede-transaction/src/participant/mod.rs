@@ -23,6 +23,7 @@ use stampede_store::Key;
 
 pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
+pub(crate) use self::reads::Deciders;
 pub use self::reads::FollowerCopy;
 pub(crate) use self::reads::{AnsweredRead, ReadShares};
 pub(crate) use self::staged_writes::StagedWrites;
@@ -215,6 +216,10 @@ impl Participant {
         self.reads.schedule_checks(now, schedule);
         self.entries.index.release_memory();
         stampede_base::shrink_buffer(&mut self.results);
+    }
+
+    pub fn get_deciders(&self) -> &Deciders {
+        &self.reads.deciders
     }
 
     /// Rebuilds the locks of the logged intents, and asks their homes about them.
@@ -495,7 +500,7 @@ fn evaluate_prepare(
             if requester.reservation.is_some() {
                 execution.fix_versions();
             }
-            let has_feed_addition = context.service.feeds.has_addition(execution.get_accesses());
+            let has_feed_write = context.service.feeds.has_write(execution.get_accesses());
             let logged = log_intent(context, header, &execution, prepare);
             let intent_index = logged.index;
             let digest = home.attempt.compute_digest(prepare.operations);
@@ -504,7 +509,7 @@ fn evaluate_prepare(
                 GatedMessage::Prepared {
                     intent_index,
                     digest,
-                    has_feed_addition,
+                    has_feed_write,
                     results: execution.results,
                 },
             );

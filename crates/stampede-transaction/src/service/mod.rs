@@ -9,6 +9,7 @@ pub(crate) mod scheduler;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_base::Turn;
 use stampede_base::prefetch::Depth;
 use stampede_feed::FeedSlot;
 use stampede_history::{PartitionHistory, RowHistory};
@@ -102,6 +103,8 @@ pub struct PartitionService {
     /// The worker's clock when the partition was attached. The row history starts there.
     pub(crate) attach_timestamp: CommitTimestamp,
     pub(crate) log_leases: Vec<LogLease>,
+    /// When this service began, or last raised the applied cut of a standby.
+    pub(crate) cut_applied_at: Timestamp,
     pub(crate) role_change: Option<Box<RoleChange>>,
     pub(crate) partial_request: Option<Box<PartialRequest>>,
 }
@@ -112,7 +115,8 @@ impl PartitionService {
 
     /// Creates the service of a new primary. It takes messages once it is
     /// [attached](crate::Engine::attach_partition).
-    pub fn new(primary: &mut PrimaryHandle, now: Timestamp) -> Self {
+    pub fn new(primary: &mut PrimaryHandle, turn: &Turn) -> Self {
+        let now = turn.now;
         let passive_role = read_role(primary.get_state()).to_passive_role();
         Self {
             passive_role,
@@ -136,14 +140,20 @@ impl PartitionService {
             earliest_deadline: now,
             completed_decisions: SmallVec::new(),
             completion_deadline: Timestamp::NEVER,
-            expiry: Expiry::new(primary, now),
+            expiry: Expiry::new(primary, turn.lifetime_clock.get_time()),
             outcomes: Outcomes::new(primary),
             interactive: None,
             key_floor: read_metadata(primary.get_state(), KEY_FLOOR_GROUP).unwrap_or_default(),
             attach_timestamp: CommitTimestamp::MAX,
             log_leases: Vec::new(),
+            cut_applied_at: now,
             deadlines: [now; _],
         }
+    }
+
+    /// Returns a lower bound of the age of a standby's cut. It holds even if commit times are ahead (R70).
+    pub fn get_min_cut_age(&self, now: Timestamp) -> Duration {
+        now - self.cut_applied_at
     }
 
     /// Returns the epoch in which the primary was elected.

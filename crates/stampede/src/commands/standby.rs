@@ -171,8 +171,12 @@ async fn print_status(arguments: &SingleClusterArguments) -> anyhow::Result<()> 
         (Some(_), None) => "copying",
         (None, _) => "serving",
     };
-    let lag = (cut.filter(|_| state == "following"))
-        .map(|cut| to_system_time(cut).elapsed().unwrap_or_default().as_secs_f64());
+    let lag = (cut.filter(|_| state == "following")).map(|cut| {
+        let lag = to_system_time(cut).elapsed().unwrap_or_default();
+        // Commit times may be ahead. The last cut is at most one step after the applied ones.
+        let min_lag = roles.0.iter().map(|report| report.min_cut_age).min();
+        lag.max(min_lag.unwrap_or_default()).as_secs_f64()
+    });
     if arguments.json {
         return print_json(&json!({
             "state": state,

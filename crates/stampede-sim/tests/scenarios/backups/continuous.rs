@@ -136,3 +136,32 @@ fn cut_after_a_lossy_recovery_lacks_the_lost_commits() {
     assert_eq!(get_balances(&capture.load_backup(cut.timestamp)), [3, 1]);
     assert_eq!(get_balances(&capture.load_backup(lost_timestamp)), [2, 2]);
 }
+
+#[test]
+fn no_cut_has_a_commit_without_an_earlier_one_of_a_server_whose_clock_is_ahead() {
+    for offset_us in [2000, 50_000, 3_600_000_000] {
+        let mut simulation = create_cluster(Options { partition_count: 2, ..Options::new(1, 6) });
+        let servers = simulation.list_servers();
+        simulation.move_copies(HOME, &servers[..3]);
+        simulation.move_copies(PARTICIPANT, &servers[3..]);
+        simulation.set_wall_clock_offset(simulation.find_primary(HOME).unwrap(), offset_us);
+        let mut capture = start_capture(&mut simulation);
+        let end = simulation.get_time() + to_millis(1000);
+        while simulation.get_time() < end {
+            for (client_index, partition) in [(1, HOME), (2, PARTICIPANT)] {
+                simulation
+                    .execute(client_index, &create_deposit(&simulation, &[partition]))
+                    .unwrap();
+                capture.exchange_messages(&mut simulation);
+            }
+        }
+        assert!(capture.iterate_cuts().count() >= 15, "offset_us={offset_us}");
+        for cut in capture.iterate_cuts() {
+            let [first_count, second_count] = get_balances(&capture.load_backup(cut.timestamp));
+            assert!(
+                (second_count..=second_count + 1).contains(&first_count),
+                "offset_us={offset_us}: a cut has {first_count} and {second_count} commits"
+            );
+        }
+    }
+}

@@ -138,6 +138,7 @@ fn log_of_one_table_holds_nothing_of_another() {
             max_bytes: 1 << 20,
             min_timestamp: CommitTimestamp::ZERO,
             tables,
+            ..LogRead::default()
         };
         encode(&mut request, &read);
         let body = RequestBody::Transaction(TransactionRequest::ReadLog(&request));

@@ -73,6 +73,20 @@ fn server_that_starts_with_a_wrong_clock_changes_no_commit_time() {
 }
 
 #[test]
+fn clock_that_is_ahead_does_not_shorten_the_wait_for_a_ceiling() {
+    let mut simulation = create_cluster(Options::new(7, 3));
+    // Only the second server restarts with a ceiling.
+    simulation.kill_server(SERVERS[0]);
+    close_timestamp(&mut simulation);
+    simulation.run_for(to_millis(20));
+    simulation.kill_server(SERVERS[1]);
+    simulation.step_wall_clock(SERVERS[1], HOUR_US);
+    SERVERS[..2].iter().for_each(|&server| simulation.start_server(server));
+    assert_eq!(measure_commit_error_us(&mut simulation), 0);
+    simulation.assert_commit_clock_lead(Duration::ZERO);
+}
+
+#[test]
 fn step_of_all_clocks_is_followed_and_its_lead_is_reported() {
     let mut simulation = create_cluster(Options::new(3, 3));
     SERVERS.into_iter().for_each(|server| simulation.step_wall_clock(server, HOUR_US));

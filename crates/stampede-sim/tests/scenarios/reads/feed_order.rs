@@ -3,10 +3,10 @@
 //! The first addition commits at a timestamp far ahead of the clocks of [`PARTICIPANT`], whose `Commit` is lost.
 
 use stampede_client::{IdempotencyKey, StatusQuery, TransactionOptions};
-use stampede_protocol::Transaction;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{create_feed, drain_feed};
 use stampede_sim::{Body, Message, Options, Simulation, Ticket, Verdict};
 
@@ -164,4 +164,60 @@ fn feed_adds_no_latency_to_an_addition() {
     let without_feed = measure_latency(&mut create_split_cluster(create_options(12)), &deposit);
     assert!(with_feed < without_feed.mul_f64(1.05), "{with_feed:?} against {without_feed:?}");
     assert_eq!(simulation.count_marks("report awaited an acknowledgement"), 0);
+}
+
+#[test]
+fn feed_keeps_the_order_of_consecutive_writes_to_two_rows() {
+    let (mut simulation, _) = create_feed_cluster(create_options(13));
+    let key = simulation.find_key(PARTICIPANT);
+    let [mut order, mut shipment] =
+        [create_deposit(&simulation, &[HOME, HOME]), Transaction::new()];
+    order.put((TABLE, &key, "order"), &Row::new().with(FIELD, 1));
+    shipment.put((TABLE, &key, "shipment"), &Row::new().with(FIELD, 2));
+    commit_first_addition(&mut simulation, &order);
+    simulation.execute(2, &shipment).unwrap();
+    simulation.clear_filter();
+    simulation.run_for(to_millis(1000));
+    let rows = drain_feed(&mut simulation, PARTICIPANT, "deposits").rows;
+    let values = Vec::from_iter(rows.iter().flatten().filter_map(|row| row.get_integer(FIELD)));
+    assert_eq!(values, [1, 2]);
+}
+
+#[test]
+fn read_of_the_home_reveals_no_addition_before_the_clock_of_its_participant_has_passed_it() {
+    let (mut simulation, first) = create_feed_cluster(create_options(14));
+    isolate_participant_from_fast_clocks(&mut simulation);
+    let ticket = simulation.start_transaction(1, &first);
+    simulation.run_for(to_millis(5));
+    let mut read = Transaction::new();
+    read.get((TABLE, &simulation.find_key(HOME)));
+    let read_ticket = simulation.start_transaction(3, &read);
+    simulation.run_for(to_millis(40));
+    assert!(!simulation.has_reply(read_ticket), "the read was answered early");
+    simulation.clear_filter();
+    // The request of this commit covers the lost one.
+    let mut other = create_deposit(&simulation, &[HOME, HOME]);
+    other.put((TABLE, &simulation.find_key(PARTICIPANT), "other"), &Row::new());
+    simulation.execute(0, &other).unwrap();
+    simulation.wait_for_transaction(read_ticket).unwrap();
+    let second = start_second_addition(&mut simulation);
+    for ticket in [second, ticket] {
+        simulation.wait_for_transaction(ticket).unwrap();
+    }
+    assert_feed_order(&mut simulation);
+}
+
+#[test]
+fn failed_participant_of_a_feed_delays_other_commits_by_twice_the_clock_offset() {
+    let (mut simulation, first) = create_feed_cluster(create_options(15));
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(message.body, Body::Peer(PeerMessage::RaiseClock(_)))
+    });
+    simulation.start_transaction(1, &first);
+    simulation.run_for(to_millis(2));
+    simulation.kill_server(simulation.find_primary(PARTICIPANT).unwrap());
+    let start = simulation.get_time();
+    simulation.execute(2, &create_deposit(&simulation, &[HOME])).unwrap();
+    let latency = simulation.get_time() - start;
+    assert!((to_millis(15)..to_millis(25)).contains(&latency), "latency={latency:?}");
 }

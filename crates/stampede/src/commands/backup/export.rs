@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Export a continuous backup as of this time, such as 2027-03-01T14:05:00Z [default: its end]
     #[arg(long, value_name = "TIME", requires = "input", value_parser = parse_time)]
     as_of: Option<CommitTimestamp>,
+    /// Take --as-of as a commit time, even where those were ahead of the wall clock
+    #[arg(long, requires = "as_of")]
+    commit_time: bool,
     /// Use a continuous backup of release 0.2.0 although it may lack some commits
     #[arg(long, requires = "input")]
     accept_data_loss: bool,
@@ -69,6 +72,7 @@ async fn open_or_capture_backup(
     if let Some(path) = &arguments.input {
         let options = ExtractOptions {
             timestamp: arguments.as_of,
+            is_commit_time: arguments.commit_time,
             tables: &arguments.tables,
             is_gap_accepted: arguments.accept_data_loss,
         };

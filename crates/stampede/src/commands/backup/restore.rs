@@ -25,6 +25,9 @@ pub struct Arguments {
     /// Restore a continuous backup up to this time, such as 2027-03-01T14:05:00Z [default: its end]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<CommitTimestamp>,
+    /// Take --until as a commit time, even where those were ahead of the wall clock
+    #[arg(long, requires = "until")]
+    commit_time: bool,
     /// Use a continuous backup of release 0.2.0 although it may lack some commits
     #[arg(long)]
     accept_data_loss: bool,
@@ -65,6 +68,7 @@ async fn process_backup(arguments: &Arguments, client: Option<&Client>) -> anyho
     let (report, path) = (create_progress_reporter(), arguments.input.display());
     let options = ExtractOptions {
         timestamp: arguments.until,
+        is_commit_time: arguments.commit_time,
         tables: &[],
         is_gap_accepted: arguments.accept_data_loss,
     };

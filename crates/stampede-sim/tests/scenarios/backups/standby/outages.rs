@@ -219,3 +219,26 @@ fn standby_has_no_cut_after_its_lossy_recovery_until_it_follows_again() {
     pair.switch_over().unwrap();
     assert_eq!(read_balances(&mut pair.standby), [2; 2]);
 }
+
+#[test]
+fn standby_without_a_process_is_not_current_while_commit_times_are_ahead() {
+    let mut pair = ClusterPair::new();
+    for offset_us in [3_600_000_000, 0] {
+        for server in pair.source.list_servers() {
+            pair.source.step_wall_clock(server, offset_us);
+        }
+        pair.run_for(2000);
+    }
+    pair.replicate_transfer();
+    pair.kill_process();
+    pair.run_for(3000);
+    let workers = pair
+        .standby
+        .list_servers()
+        .into_iter()
+        .flat_map(|server| pair.standby.iterate_workers(server));
+    let lag = workers.map(|worker| worker.get_metrics().standby_lag).max().unwrap();
+    assert!((to_millis(2900)..to_millis(3500)).contains(&lag), "lag={lag:?}");
+    assert!(matches!(pair.switch_over(), Err(StandbyError::NotCaughtUp(_))));
+    pair.commit_transfer();
+}

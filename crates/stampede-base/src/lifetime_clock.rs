@@ -1,0 +1,164 @@
+//! The monotonic time on which rows expire. It is slowed if the host's runs faster than those of its peers (R70).
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use stampede_protocol::membership::Member;
+use stampede_protocol::time::Timestamp;
+
+use crate::Settings;
+
+/// Correct clocks differ in rate by less than this, for which the estimates of followers allow.
+const TOLERATED_RATE_ERROR: f64 = 0.001;
+/// A peer whose clock stops must not stop the expiry of rows.
+const MAX_RATE_ERROR: f64 = 0.5;
+/// A rate is measured over at most this many keepalive intervals, and forgotten after that much silence.
+const WINDOW_INTERVAL_COUNT: u32 = 16;
+
+/// The monotonic clock of a peer showed `peer_time` between `sent_at` and `received_at`.
+#[derive(Clone, Copy)]
+pub struct RateSample {
+    /// When the ping left.
+    pub sent_at: Timestamp,
+    /// When the pong arrived.
+    pub received_at: Timestamp,
+    /// The reading in the pong.
+    pub peer_time: Timestamp,
+}
+
+struct PeerRate {
+    member: Member,
+    window_start: RateSample,
+    received_at: Timestamp,
+    /// The share of this host's time that does not pass on the peer.
+    rate_error: f64,
+}
+
+/// Subtracts the time that the host's clock has gained.
+#[derive(Default)]
+pub struct LifetimeClock {
+    peers: Vec<PeerRate>,
+    /// The upper median of the errors against all clocks, the host's included.
+    rate_error: f64,
+    gain_us: f64,
+    last_reading: Timestamp,
+    time: Timestamp,
+}
+
+impl LifetimeClock {
+    /// Creates a clock that shows the monotonic time `now`.
+    pub fn new(now: Timestamp) -> Self {
+        Self { last_reading: now, time: now, ..Self::default() }
+    }
+
+    /// Returns the time at the last call of [`Self::advance_time`]. It never falls.
+    #[inline]
+    pub fn get_time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// Advances to the monotonic time `now`. Partitions move between workers, so all use `shared_gain_us`.
+    #[inline]
+    pub fn advance_time(&mut self, now: Timestamp, shared_gain_us: &AtomicU64) {
+        let elapsed_us = now.count_us_since(std::mem::replace(&mut self.last_reading, now));
+        if self.rate_error > 0.0 {
+            self.gain_us += self.rate_error * elapsed_us as f64;
+            shared_gain_us.fetch_max(self.gain_us as u64, Ordering::Relaxed);
+        }
+        self.gain_us = self.gain_us.max(shared_gain_us.load(Ordering::Relaxed) as f64);
+        self.time = self.time.max(Timestamp(now.0.saturating_sub(self.gain_us as u64)));
+    }
+
+    /// Records a pong of `member`.
+    pub fn record_sample(&mut self, member: Member, sample: RateSample, settings: &Settings) {
+        let (now, window) =
+            (sample.received_at, settings.keepalive_interval * WINDOW_INTERVAL_COUNT);
+        self.peers.retain(|peer| {
+            peer.member == member
+                || peer.member.server != member.server && now - peer.received_at < window
+        });
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.member == member) else {
+            // A new process of a peer does not outvote the others before it has been measured.
+            let rate_error = self.rate_error;
+            return self.peers.push(PeerRate {
+                member,
+                window_start: sample,
+                received_at: now,
+                rate_error,
+            });
+        };
+        peer.received_at = now;
+        let start = peer.window_start;
+        let peer_elapsed = sample.peer_time - start.peer_time;
+        if peer_elapsed < settings.keepalive_interval / 2 {
+            return;
+        }
+        let compute_error = |elapsed: Duration| 1.0 - peer_elapsed.div_duration_f64(elapsed);
+        let min_error = compute_error(sample.sent_at - start.received_at);
+        let max_error = compute_error(now - start.sent_at);
+        // Once an error is proven, its upper bound applies, because a row may expire late but not early.
+        peer.rate_error = if min_error > peer.rate_error + TOLERATED_RATE_ERROR {
+            max_error.min(MAX_RATE_ERROR)
+        } else if max_error > TOLERATED_RATE_ERROR {
+            peer.rate_error.min(max_error)
+        } else {
+            0.0
+        };
+        if peer_elapsed >= window {
+            peer.window_start = sample;
+        }
+        let mut errors = Vec::from_iter(self.peers.iter().map(|peer| peer.rate_error).chain([0.0]));
+        errors.sort_unstable_by(f64::total_cmp);
+        let rate_error = errors[errors.len() / 2];
+        if self.rate_error == 0.0 && rate_error > 0.0 {
+            tracing::warn!(rate_error, "the monotonic clock is faster than those of the peers");
+        }
+        self.rate_error = rate_error;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_protocol::id::{Incarnation, ServerId};
+
+    use super::*;
+
+    /// Returns the ms that the clock counts in the last 10 of 20 s. Each of `rates` is that of a monotonic clock,
+    /// the host's first.
+    fn measure_ten_seconds(rates: [f64; 3], round_trip_us: u64) -> u64 {
+        let (mut clock, shared_gain_us) = (LifetimeClock::default(), AtomicU64::default());
+        let read_clock =
+            |index: usize, time_us: u64| Timestamp((time_us as f64 * rates[index]) as u64);
+        let times = Vec::from_iter((0..=40).map(|step| {
+            let [sent_at, received_at] =
+                [0, round_trip_us].map(|delay_us| read_clock(0, step * 500_000 + delay_us));
+            clock.advance_time(received_at, &shared_gain_us);
+            for index in [1, 2] {
+                let member = Member { server: ServerId(index as u32), incarnation: Incarnation(1) };
+                let peer_time = read_clock(index, step * 500_000 + step % 3 * round_trip_us / 2);
+                clock.record_sample(
+                    member,
+                    RateSample { sent_at, received_at, peer_time },
+                    &Settings::default(),
+                );
+            }
+            clock.get_time()
+        }));
+        (times[40] - times[20]).as_millis() as u64
+    }
+
+    #[test]
+    fn fast_clock_is_slowed_to_the_rate_of_its_peers() {
+        let duration_ms = measure_ten_seconds([1.05, 1.0, 1.0], 200);
+        assert!((9990..=10_000).contains(&duration_ms), "duration_ms={duration_ms}");
+    }
+
+    #[test]
+    fn one_wrong_peer_and_late_pongs_slow_no_clock() {
+        for (rates, round_trip_us) in
+            [([1.0, 0.5, 1.0], 200), ([1.0, 1.05, 1.0], 200), ([1.0; 3], 400_000)]
+        {
+            assert_eq!(measure_ten_seconds(rates, round_trip_us), 10_000, "rates={rates:?}");
+        }
+    }
+}
