@@ -8,6 +8,6 @@
 one reader: a malformed error is a cancellation, and malformed results are not retained. A second tester stored an error with a million absent rows, which each small resend then rendered (`key_error_with_many_rows_exhausts_memory`), so both fields also have the sizes that a server produces.
 A client of 0.2.0 still trusts such a row until it expires.
 
-**Tests.** `key_rows` in the tests of the protocol, and the fuzz target `key_rows`.
+**Tests.** `key_rows` in the tests of the protocol, and the fuzz target `key_rows`, which found nothing in 2.9 million inputs (two minutes).
 
 **Cost.** One more pass over the rows of each error and of each replay.

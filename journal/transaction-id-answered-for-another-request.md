@@ -13,6 +13,7 @@ answered with `committed`, and none existed (`reused_transaction_id_drops_write`
 | A restricted principal executes an id | Two marks beside the outcome: one for "restricted", and one for its name. They are runs in blocks of their own, so backups, standbys and the sweep needed no change. They wait for cluster version 2 |
 | A resend finds another principal's mark | `Expired` for a commit, and `conflict` for a failure |
 | A status query finds another principal's commit after an id of its own principal in the block | `expired` |
+| A status query finds another principal's commit, and states that its client issued the id | `expired`. The client's own settling of a lost write does that too |
 | A restricted principal's resend finds no mark | `Expired` for a commit, and no rows for a failure |
 | Other operations or another principal meet a running attempt | Refused |
 | A client's only copy is `Expired` or `cancelled` | It continues under a new random client id, because the following ids may be taken too |
@@ -23,10 +24,11 @@ A model tester did that under load: 86 of 159,470 payments applied twice (`chang
 **Rejected.** A digest for each id would take 3.7 GB an hour at 130,000 transactions a second, where a block of 512 outcomes takes one small record. One owner for each client id lets whoever comes first lock out a
 client of 0.2.0, which never changes its id. A secret whose hash is the client id protects no client of 0.2.0.
 
-**Still open.** A status query by id carries no request. If the id was taken and the caller's own copies were all lost, an unrestricted caller is told the other commit's status. So is a restricted one that has executed no earlier
-id of that block. The home cannot tell this from an operator's query, which must keep working. Comparing the numbers of marked and unmarked commits in the block would answer `expired` for honest clients in the minute of `upgrade finalize`.
-A query by key is not affected.
+**Still open.** A process that did not issue the id asks about it, the id was taken, and all copies of the owner's request were lost. An unrestricted caller is then told the other commit's status, and so is
+a restricted one that has executed no earlier id of that block. An operator who asks about the other principal's transaction sends the same bytes to the same state, and must get `committed`. So no answer is right for
+both while an id names no owner. That takes a new form of id, which clients of 0.2.0 do not issue. Comparing marked and unmarked commits in the block would miss the first id of each block, and
+with 4,096 homes most ids are one. A query by key is not affected.
 
 **Tests.** `outcomes::owners`, for which the simulator's clients got principals. The open case is its expected failure.
 
-**Cost.** One lookup for each write. A restricted principal's write logs about 35 more bytes, and its client has three outcome records for each block instead of one. A resend that crosses `upgrade finalize` or a change of its principal can end with `outcome_unknown`.
+**Cost.** One lookup for each write. A restricted principal's write logs about 35 more bytes, and its client has three outcome records for each block instead of one. A resend that crosses `upgrade finalize` or a change of its principal can end with `outcome_unknown`. After such a change, the client's own query of an earlier id is `expired`.

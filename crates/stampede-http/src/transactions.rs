@@ -133,9 +133,13 @@ pub(crate) async fn query_status(
         let body = JsonBody::from_request(request, &gateway).await?;
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
         principal.check_key_retention(query.key_retention_ms.unwrap_or_default())?;
+        let is_by_id = query.transaction_id.is_some();
         let mut status = query.query_status(gateway.clients.get_client(principal, true)?).await?;
         if let Status::Aborted { error, .. } = &mut status {
             principal.redact_error(error);
+            if is_by_id {
+                principal.redact_message(error);
+            }
         }
         Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
     };

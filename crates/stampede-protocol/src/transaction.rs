@@ -36,7 +36,7 @@ pub enum TransactionRequest<'a> {
     /// Runs a transaction. The addressed partition is its home.
     Execute(#[serde(borrow)] Execute<'a>),
     /// Settles the outcome of a transaction: an id without an outcome is logged as aborted.
-    QueryStatus(TransactionId),
+    QueryStatus(QueriedId),
     /// Queues for short, expiring reservations on rows of the addressed partition.
     Reserve(#[serde(borrow)] Reserve<'a>),
     /// Only the backups of release 0.1 send this. It is refused.
@@ -107,6 +107,16 @@ pub enum TransactionRequest<'a> {
     /// [`TransactionResponse::Committed`], whose results are an encoded `bool`: whether it ignores this, because it has
     /// rows and the caller is no administrator.
     RecordSource,
+}
+
+/// The subject of a status query.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct QueriedId {
+    /// The id, whose home is the addressed partition.
+    pub id: TransactionId,
+    /// Whether the sender has issued the id. The message may end before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub is_own: bool,
 }
 
 /// A transaction to run.

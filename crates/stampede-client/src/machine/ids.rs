@@ -6,6 +6,8 @@ use stampede_protocol::id::{ClientGeneration, ClientId, PartitionId, Transaction
 
 /// The ids that a block takes while its home refuses requests.
 const SHORT_BLOCK_LENGTH: u64 = 32;
+/// The replaced client ids that an allocator remembers.
+const MAX_FORMER_CLIENT_COUNT: usize = 4096;
 
 /// The sequence numbers of one home in one generation.
 #[derive(Clone, Default)]
@@ -23,23 +25,38 @@ pub(super) struct IdAllocator {
     client: ClientId,
     /// Indexed by home, and grown on demand.
     windows: Vec<Window>,
+    /// The oldest is first.
+    former_clients: VecDeque<ClientId>,
 }
 
 impl IdAllocator {
     pub fn new(client: ClientId) -> Self {
-        Self { client, windows: Vec::new() }
+        Self { client, windows: Vec::new(), former_clients: VecDeque::new() }
+    }
+
+    /// Returns whether `id` has the current client id or a recent one.
+    pub fn is_own_id(&self, id: TransactionId) -> bool {
+        id.client == self.client || self.former_clients.contains(&id.client)
+    }
+
+    fn start_client(&mut self, client: ClientId) {
+        if self.former_clients.len() == MAX_FORMER_CLIENT_COUNT {
+            self.former_clients.pop_front();
+        }
+        self.former_clients.push_back(std::mem::replace(&mut self.client, client));
+        self.windows.clear();
     }
 
     /// Continues as another client, whose generations may start lower.
     pub fn change_client(&mut self) {
-        *self = Self::new(ClientId(self.client.0.wrapping_add(1)));
+        self.start_client(ClientId(self.client.0.wrapping_add(1)));
     }
 
     /// Continues as `new_client`, unless the client of the unusable `id` was already replaced. Whoever has
     /// used or cancelled that id may have done so with the following ones.
     pub fn replace_client(&mut self, id: TransactionId, new_client: ClientId) {
         if id.client == self.client {
-            *self = Self::new(new_client);
+            self.start_client(new_client);
         }
     }
 

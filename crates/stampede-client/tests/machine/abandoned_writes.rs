@@ -23,7 +23,7 @@ fn abandon_write(harness: &mut Harness, transaction: &Transaction) -> Transactio
 
 fn get_queried_id(request: &Received) -> TransactionId {
     match request.get_body() {
-        TransactionRequest::QueryStatus(id) => id,
+        TransactionRequest::QueryStatus(query) => query.id,
         other => panic!("expected QueryStatus, got {other:?}"),
     }
 }

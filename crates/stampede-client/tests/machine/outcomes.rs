@@ -17,7 +17,7 @@ fn refuse_resend(harness: &mut Harness, transaction: &Transaction) -> (Received,
     harness.refuse(&resend, ErrorCode::Overloaded);
     let query = harness.take_request();
     assert!(
-        matches!(query.get_body(), TransactionRequest::QueryStatus(id) if id == first.get_id())
+        matches!(query.get_body(), TransactionRequest::QueryStatus(query) if query.id == first.get_id() && query.is_own)
     );
     (first, query)
 }

@@ -436,9 +436,9 @@ impl Worker {
                         .replica
                         .force_election(election, &mut environment.borrow_context())?;
                 }
-                return Ok(Some(ResponseBody::Replica(
-                    environment.inspect(&partition.replica).get_status(),
-                )));
+                let mut status = environment.inspect(&partition.replica).get_status();
+                client.principal.redact_replica_status(&mut status);
+                return Ok(Some(ResponseBody::Replica(status)));
             }
             RequestBody::GetSourceClusters => {
                 let key = Key { group: SOURCE_CLUSTERS_GROUP, sort_key: &[] };

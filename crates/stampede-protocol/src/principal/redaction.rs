@@ -1,10 +1,11 @@
 //! Removes what a principal may not read from the answers that concern several tables.
 
-use super::Principal;
+use super::{Capability, Principal};
 use crate::admin::snapshot::ClusterSnapshot;
 use crate::admin::status::{ClusterStatus, HotRow, InDoubtRow, SlowTransaction};
 use crate::control::ServerReport;
-use crate::error::Error;
+use crate::error::{Error, ErrorCode};
+use crate::recovery::ReplicaStatus;
 
 /// Replaces the key of a row whose table the principal may not read.
 const HIDDEN_KEY: &str = "(hidden)";
@@ -13,6 +14,24 @@ impl Principal {
     /// Removes the returned rows from the `error` that a status query has found, whose table is unknown.
     pub fn redact_error(self, error: &mut Error) {
         error.rows.take_if(|_| !self.can_read_all());
+    }
+
+    /// Replaces the message of the `error` of an id that may be another principal's. It can quote keys and values,
+    /// and one id predicts the others of its client.
+    pub fn redact_message(self, error: &mut Error) {
+        if error.code != ErrorCode::Cancelled && !self.can_read_all() {
+            error.message = format!(
+                "the cause of the abort needs the action read on table {:?}",
+                super::WILDCARD
+            );
+        }
+    }
+
+    /// Sets the sizes in `status` to 0, unless the principal may see those of the cluster.
+    pub fn redact_replica_status(self, status: &mut ReplicaStatus) {
+        if !self.has_capability(Capability::Status) && !self.has_capability(Capability::Backup) {
+            (status.row_count, status.intent_count, status.byte_count) = (0, 0, 0);
+        }
     }
 
     /// Hides the keys in `status`.

@@ -105,7 +105,6 @@ fn old_locking_reads_starve_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn status_of_another_principals_id_names_no_row() {
     let storefront = create_principal("storefront", TABLE, &[Action::Read, Action::Write]);
     for owner in [Principal::ADMIN, storefront] {
@@ -127,7 +126,6 @@ fn status_of_another_principals_id_names_no_row() {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn inspection_of_a_replica_has_no_sizes_without_the_capability_status() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.execute(0, &create_transfer(&simulation)).unwrap();

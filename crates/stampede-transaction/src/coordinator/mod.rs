@@ -35,7 +35,7 @@ use stampede_protocol::idempotency::is_key_read;
 use stampede_protocol::operation::is_key_settlement;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{
-    DeclineReason, DirectPrepare, Execute, Priority, Reserve, TransactionResponse,
+    DeclineReason, DirectPrepare, Execute, Priority, QueriedId, Reserve, TransactionResponse,
 };
 use stampede_state::Decision;
 
@@ -67,7 +67,8 @@ use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::outcomes::{
     admit_reply, check_generation, check_id, check_outcome_growth, create_cancelled_error,
-    create_used_id_error, respond_if_decided, respond_if_executed, respond_to_resend,
+    create_used_id_error, is_foreign_commit, respond_if_decided, respond_if_executed,
+    respond_to_resend,
 };
 use crate::participant::{AnsweredRead, ReadShares};
 use crate::retry::{ISOLATION_DELAY, TimeoutEstimator};
@@ -344,9 +345,14 @@ impl Coordinator {
         &mut self,
         context: &mut Context,
         caller: Caller,
-        id: TransactionId,
+        QueriedId { id, is_own }: QueriedId,
     ) -> Result<(), Error> {
         check_id(context, id)?;
+        // Either another principal has taken the id, or the caller's token has moved to another one (R11).
+        if is_own && is_foreign_commit(context, id, caller.client.principal) {
+            caller.hold_response(&mut context.primary, TransactionResponse::Expired);
+            return Ok(());
+        }
         if let Some(slot) = self.attempts.find_task(id) {
             if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
                 &mut self.attempts.slots[slot]

@@ -28,7 +28,7 @@ use stampede_store::{Cursor, Key};
 
 use self::abort_causes::{find_abort_cause, record_abort_causes};
 use self::owners::{Ownership, find_ownership, has_earlier_mark};
-pub(crate) use self::owners::{create_used_id_error, record_owner};
+pub(crate) use self::owners::{create_used_id_error, is_foreign_commit, record_owner};
 pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
 use crate::admission::check_query_reserve;
@@ -346,6 +346,9 @@ fn respond_with_outcome(
         && (!needs_results || ownership != Ownership::Own)
     {
         principal.redact_error(error);
+        if ownership != Ownership::Own {
+            principal.redact_message(error);
+        }
     }
     caller.hold_response(&mut context.primary, response);
 }

@@ -7,7 +7,7 @@ use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::TransactionId;
 use stampede_protocol::principal::Principal;
-use stampede_state::OwnerMark;
+use stampede_state::{Outcome, OwnerMark};
 
 use crate::context::Context;
 
@@ -55,6 +55,16 @@ pub(super) fn find_ownership(
 /// its own request. A client that has become `principal` has executed only later ones.
 pub(super) fn has_earlier_mark(context: &Context, id: TransactionId, principal: Principal) -> bool {
     context.primary.get_state().has_earlier_owner_mark(id, OwnerMark::Principal(&principal.name))
+}
+
+/// Returns whether `id` has committed for a restricted principal other than `principal`.
+pub(crate) fn is_foreign_commit(
+    context: &Context,
+    id: TransactionId,
+    principal: Principal,
+) -> bool {
+    context.primary.get_state().get_outcome(id) == Outcome::Committed
+        && find_ownership(context, id, principal) == Ownership::Foreign
 }
 
 /// Returns the error of a request whose `id` another request has taken.

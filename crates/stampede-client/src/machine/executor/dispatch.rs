@@ -6,7 +6,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::forwarding::FORWARDABLE_FLAG;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::operation::iterate_operations;
-use stampede_protocol::transaction::{Execute, Reserve, TransactionRequest};
+use stampede_protocol::transaction::{Execute, QueriedId, Reserve, TransactionRequest};
 
 use super::{Answer, Executor};
 use crate::machine::forwarding::FORWARDING_TIMEOUT;
@@ -256,7 +256,8 @@ impl<C> Executor<C> {
                 return self.router.links.send_request(link, partition, &frame, self.now);
             }
             (kind, Some(id)) if kind == Kind::Status || request.history == History::Settling => {
-                TransactionRequest::QueryStatus(id)
+                let is_own = self.ids.is_own_id(id) || self.prepared_ids.is_own_id(id);
+                TransactionRequest::QueryStatus(QueriedId { id, is_own })
             }
             (Kind::RestoreCheck, _) => {
                 let frame = (request_id, RequestBody::GetSourceClusters);

@@ -130,7 +130,10 @@ fn commit_is_neither_repeated_nor_aborted_after_its_client_has_become_another_pr
             assert!(result.err().is_none_or(|failure| failure.is_outcome_unknown()));
             assert_eq!(predict_next_id(&mut simulation).client, id.client);
             assert_eq!(read_balances(&mut simulation)[0], 3);
-            assert_eq!(simulation.query_status(OWNER, &StatusQuery::Id(id)), Ok(Status::Committed));
+            // To the home, the owner's query is like one about an id that another principal has taken.
+            let status = simulation.query_status(OWNER, &StatusQuery::Id(id));
+            assert!(matches!(status, Ok(Status::Committed | Status::Expired { .. })), "{status:?}");
+            assert_eq!(simulation.query_status(0, &StatusQuery::Id(id)), Ok(Status::Committed));
         }
     }
 }
@@ -150,12 +153,35 @@ fn restricted_principal_does_not_take_another_commit_under_its_id_for_its_own() 
     assert!(matches!(status, Status::Expired { .. }), "{status:?}");
 }
 
-/// The home cannot tell this query from that of an operator about the other principal's transaction.
 #[test]
-#[should_panic(expected = "the status is that of another principal")]
 fn unrestricted_principal_does_not_take_another_commit_under_its_id_for_its_own() {
     let [mut simulation, _] = create_clusters();
     let status = query_taken_id(&mut simulation);
+    assert_ne!(status, Status::Committed, "the status is that of another principal");
+}
+
+#[test]
+fn first_id_of_a_block_of_a_replaced_client_is_not_taken_for_the_own() {
+    for mut simulation in create_clusters() {
+        let next_id = predict_next_id(&mut simulation);
+        let id = TransactionId { sequence: TransactionId::BLOCK_LENGTH, ..next_id };
+        for id in [next_id, id] {
+            send_shipment(&mut simulation, create_first_copy(id)).unwrap();
+        }
+        assert_ne!(predict_next_id(&mut simulation).client, id.client);
+        let status = simulation.query_status(OWNER, &StatusQuery::Id(id));
+        assert!(matches!(status, Ok(Status::Expired { .. })), "{status:?}");
+    }
+}
+
+/// The home cannot tell this query from that of an operator about the other principal's transaction.
+#[test]
+#[should_panic(expected = "the status is that of another principal")]
+fn other_process_of_a_principal_does_not_take_another_commit_for_its_own() {
+    let [mut simulation, _] = create_clusters();
+    let id = predict_next_id(&mut simulation);
+    send_shipment(&mut simulation, create_first_copy(id)).unwrap();
+    let status = simulation.query_status(0, &StatusQuery::Id(id)).unwrap();
     assert_ne!(status, Status::Committed, "the status is that of another principal");
 }
 

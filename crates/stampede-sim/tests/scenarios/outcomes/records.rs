@@ -6,7 +6,7 @@ use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClientGeneration, ClientId, TransactionId};
 use stampede_protocol::mutation::Space;
-use stampede_protocol::transaction::{Execute, Priority, TransactionRequest};
+use stampede_protocol::transaction::{Execute, Priority, QueriedId, TransactionRequest};
 use stampede_sim::{Options, Simulation};
 
 use crate::support::*;
@@ -94,7 +94,11 @@ fn assert_outcomes_are_bounded(generation: Option<ClientGeneration>, is_read: bo
             attempt: None,
             ..Execute::default()
         });
-        let request = if is_read { execute } else { TransactionRequest::QueryStatus(id) };
+        let request = if is_read {
+            execute
+        } else {
+            TransactionRequest::QueryStatus(QueriedId { id, is_own: false })
+        };
         let result = simulation.call(Target::Primary(HOME), &RequestBody::Transaction(request));
         if let Err(error) = result {
             assert_eq!(error.code, ErrorCode::OutOfMemory);
@@ -137,7 +141,10 @@ fn outcome_reserve_is_renewed_by_the_end_of_the_limit_and_not_by_a_failover() {
     let mut clients = (0..30_000).map(ClientId);
     let mut count_answered_queries = |simulation: &mut Simulation| {
         let is_answered = |&client: &ClientId| {
-            let request = TransactionRequest::QueryStatus(TransactionId { client, ..committed_id });
+            let request = TransactionRequest::QueryStatus(QueriedId {
+                id: TransactionId { client, ..committed_id },
+                is_own: false,
+            });
             simulation.call(Target::Primary(HOME), &RequestBody::Transaction(request)).is_ok()
         };
         clients.by_ref().take_while(is_answered).count()

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use serde_json::{Value, json};
+use stampede_client::Transaction;
 use stampede_credentials::PRINCIPALS_FILE;
 
 use super::reload::reload_servers;
@@ -91,5 +92,19 @@ async fn each_endpoint_admits_only_its_principals() {
             names.extend((status != 403).then_some(name));
         }
         assert_eq!(names.join(" "), *expected_names, "{path} {body}");
+    }
+}
+
+#[tokio::test]
+async fn status_of_an_id_names_its_row_only_to_a_reader_of_all_tables() {
+    let (cluster, mut deletion) = (start_cluster().await, Transaction::new());
+    deletion.delete(("t", "ada@example.com")).if_exists(true);
+    let failure = cluster.connect().await.execute(&deletion).await.unwrap_err();
+    let http = HttpClient::connect(&cluster, 0).await;
+    for (name, is_visible) in [("other", false), ("operator", true)] {
+        let query = json!({"transaction_id": failure.transaction_id.unwrap().to_string()});
+        let (_, body) = authorize_as(&http, name).post("/v1/transactions/status", query).await;
+        assert_eq!(body["error"]["code"], "condition_failed");
+        assert_eq!(body.to_string().contains("ada@example.com"), is_visible, "{body}");
     }
 }
