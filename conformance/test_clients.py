@@ -366,6 +366,12 @@ def test_cancelled_write_cannot_follow_a_later_write(
         assert client.get_status(transaction_id=transaction_id).status == "aborted"
 
 
+@pytest.mark.parametrize("mode", ["one_shot", "interactive"])
+def test_write_directly_after_a_cancellation_is_not_overwritten(run_scenario, client, table, mode):
+    run_scenario("overwrite_drafts", mode)
+    assert [client.get(table, str(index)) for index in range(200)] == 200 * [{"quantity": 2}]
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_interrupted_command_prints_its_key(cluster, client, table, signal_number):
     command = [BINARY, "put", table, "account", "{}", "--json", "--timeout-ms=60000"]

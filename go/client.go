@@ -95,6 +95,7 @@ func (c *Client) Connect(ctx context.Context) error {
 // Execute runs a one-shot transaction. It is retried until its timeout, and applies at most once.
 func (c *Client) Execute(ctx context.Context, options *Options, operations ...Operation) (Commit, error) {
 	request := startCall(ctx, "execute", options)
+	request.writeFlag("is_cancellable", ctx.Done() != nil)
 	request.writeTransaction(operations)
 	if options != nil {
 		request.writeFlag("retain_results", options.RetainResults)

@@ -35,6 +35,8 @@ type session struct {
 	lastID           atomic.Uint64
 	channelsMutex    sync.Mutex
 	responseChannels map[uint64]chan []byte
+	// contexts has the keys of responseChannels.
+	contexts map[uint64]context.Context
 }
 
 func takeBuffer(buffer C.stampede_buffer) []byte {
@@ -52,7 +54,7 @@ func openSession(options []byte) (*session, error) {
 		_, err := parseResponse(takeBuffer(failure), nil)
 		return nil, err
 	}
-	s := &session{native: native, responseChannels: map[uint64]chan []byte{}}
+	s := &session{native: native, responseChannels: map[uint64]chan []byte{}, contexts: map[uint64]context.Context{}}
 	go s.dispatchResponses()
 	return s, nil
 }
@@ -80,7 +82,15 @@ func (s *session) takeChannel(id uint64) chan []byte {
 	defer s.channelsMutex.Unlock()
 	channel := s.responseChannels[id]
 	delete(s.responseChannels, id)
+	delete(s.contexts, id)
 	return channel
+}
+
+// getContext returns nil if the request id has ended.
+func (s *session) getContext(id uint64) context.Context {
+	s.channelsMutex.Lock()
+	defer s.channelsMutex.Unlock()
+	return s.contexts[id]
 }
 
 // submitMessage returns the response if it is known at once, and else nil.
@@ -98,24 +108,39 @@ func (s *session) sendRequest(ctx context.Context, request *encoder) (*response,
 	}
 	id, channel := s.lastID.Add(1), make(chan []byte, 1)
 	s.channelsMutex.Lock()
-	s.responseChannels[id] = channel
+	s.responseChannels[id], s.contexts[id] = channel, ctx
 	s.channelsMutex.Unlock()
 	text := s.submitMessage(id, request.finishMessage())
 	if text != nil {
-		s.takeChannel(id)
-	} else {
-		select {
-		case text = <-channel:
-		case <-ctx.Done():
-			s.cancelRequest(id)
-			text = <-channel
+		result, err := parseResponse(text, ctx.Err())
+		if err != nil || result.ConflictingIDs == nil {
+			s.takeChannel(id)
+			return result, err
 		}
+		s.startWrite(id, result.ConflictingIDs)
+	}
+	select {
+	case text = <-channel:
+	case <-ctx.Done():
+		s.cancelRequest(id)
+		text = <-channel
 	}
 	result, err := parseResponse(text, ctx.Err())
 	if err == nil {
 		result.requestID = id
 	}
 	return result, err
+}
+
+// startWrite sends the write id after the cancellations that precede it, whose goroutines may not have woken yet.
+// Its own context is tested too, because that may have ended before a later write could find id.
+func (s *session) startWrite(id uint64, conflictingIDs []uint64) {
+	for _, requestID := range append(conflictingIDs, id) {
+		if ctx := s.getContext(requestID); ctx != nil && ctx.Err() != nil {
+			s.cancelRequest(requestID)
+		}
+	}
+	s.submitMessage(0, startChildMessage("start", id).finishMessage())
 }
 
 // cancelRequest makes the request id, or the call of its attempt, end as at its timeout.

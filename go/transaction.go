@@ -74,6 +74,7 @@ func (c *interactiveCall) runAttempt(ctx context.Context) {
 		if ctx.Err() != nil {
 			c.client.session.cancelRequest(attempt.id)
 		}
+		request.writeFlag("is_cancellable", ctx.Done() != nil)
 		c.step, c.err = c.client.session.sendRequest(ctx, request)
 		if isPanicking && (c.err != nil || c.hasAttempt() || c.step.Commit != nil) {
 			_ = recover()

@@ -27,8 +27,14 @@ by then. So a write that conflicts with a running one of its loop first yields f
 | Send it only after the running write has ended | One unavailable partition would block the writes of healthy rows, and a hot row would take one write for each round trip |
 | Yield while `all_tasks()` shows new cancellations | It visits every task for each such write, and never ends under steady cancellations |
 
+**Go and Node.** A model tester of the clients saw 1 to 4% of the writes that follow a cancellation overwritten. A goroutine forwards the end of its context only when it wakes, and Node runs the application's earlier
+abort listeners first. Neither offers an earlier hook. So the library lists the cancellable running writes that conflict with a new one, and the package tests their contexts or signals before it starts that.
+A Go write also tests its own context once it is listed, because that may have ended just before. This costs a write with a context or a signal one more message to the library, and each write one test for each running write that conflicts with it.
+
+**Rust.** `JoinHandle::abort` only asks the runtime to drop the future, and the task may even start its write afterwards. Without awaiting the handle, the conformance test fails in both modes. The client cannot observe the request, so the manual says to await the handle.
+
 **Limit.** A task that is cancelled through more levels, or after other awaits of its parent, is still running when the next write starts. Python's, Java's and Rust's own cancellations discard the result, so only a key of the caller can settle such a call.
 
 **Tests.** `cancelled_write_has_its_id_and_cannot_overwrite_a_later_write` and `random_cancellations_hide_no_commit_and_overwrite_no_write_through_faults` in the simulator,
-and `test_cancelled_write_cannot_follow_a_later_write` in all five languages, `test_write_that_directly_follows_a_cancellation_is_not_overwritten` and
+and `test_cancelled_write_cannot_follow_a_later_write` and `test_write_directly_after_a_cancellation_is_not_overwritten` in all five languages, `test_write_that_directly_follows_a_cancellation_is_not_overwritten` and
 `test_write_is_not_overwritten_by_a_cancelled_task_that_waits_for_other_tasks`.

@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -96,6 +97,7 @@ public final class Driver {
               Map.entry("fail_function", Driver::failFunction),
               Map.entry("ignore_invalid_write", Driver::ignoreInvalidWrite),
               Map.entry("cancel_write", Driver::cancelWrite),
+              Map.entry("overwrite_drafts", Driver::overwriteDrafts),
               Map.entry("read_stale_reference", Driver::readStaleReference),
               Map.entry("read_under_lock", Driver::readUnderLock),
               Map.entry("clear_expiry_updates", Driver::clearExpiryUpdates),
@@ -314,6 +316,23 @@ public final class Driver {
     synchronizeWithSuite("cancelled");
     client.execute(List.of(createCart(2))).join();
     scanTable();
+  }
+
+  private void overwriteDrafts() {
+    client.execute(List.of(Operation.delete(locateRow("absent"))), UNTIL_SETTLED).join();
+    for (int index = 0; index < 200; index++) {
+      var cart = locateRow(String.valueOf(index));
+      var draft = List.of(
+          Operation.put(locateRow("draft-" + index), Map.of()), Operation.put(cart, Map.of()));
+      CompletableFuture<?> call = argument.equals("one_shot")
+          ? client.execute(draft)
+          : client.transact(transaction -> DONE.thenRun(() -> draft.forEach(transaction::write)));
+      var finalWrite = call.handle((value, error) ->
+          client.execute(List.of(Operation.put(cart, Map.of("quantity", 2)))));
+      LockSupport.parkNanos(2000L * index);
+      call.cancel(false);
+      finalWrite.join().join();
+    }
   }
 
   private void readStaleReference() {

@@ -1,5 +1,6 @@
 /** The scenarios of the conformance suite in TypeScript. `driver.py` describes them. */
 
+import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 
@@ -241,6 +242,34 @@ const scenarios: Record<string, () => Promise<void>> = {
     await openConnections();
     await printOutcome(query);
     console.log(transactionId);
+  },
+
+  async overwrite_drafts() {
+    await openConnections();
+    for (let index = 0; index < 200; index++) {
+      const controller = new AbortController();
+      const { signal } = controller;
+      let finalWrite: Promise<unknown> | undefined;
+      signal.addEventListener("abort", () => {
+        const cart = new Transaction().put(table, `${index}`, { row: { quantity: 2 } });
+        finalWrite = client.execute(cart);
+        // The client's own listener runs after this one.
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5);
+      });
+      const addDraft = <T extends stampede.WriteBuffer>(transaction: T) => {
+        setImmediate(() => controller.abort());
+        return transaction
+          .put(table, `draft-${index}`, { row: {} })
+          .put(table, `${index}`, { row: {} });
+      };
+      await Promise.allSettled([
+        argument === "one_shot"
+          ? client.execute(addDraft(new Transaction()), { signal })
+          : client.transact(addDraft, { signal }),
+        once(signal, "abort"),
+      ]);
+      await finalWrite;
+    }
   },
 
   async cancel_function() {

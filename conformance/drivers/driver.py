@@ -279,6 +279,34 @@ async def cancel_write() -> None:
     await open_connections()
 
 
+async def overwrite_drafts() -> None:
+    """Cancel 200 writes of the kind that ARGUMENT names, and overwrite the cart of each at once.
+
+    Each driver uses the way to cancel that reaches the client last.
+    """
+
+    async def write_draft(key: str) -> None:
+        def add_draft(transaction: Transaction | AsyncInteractiveTransaction) -> None:
+            transaction.put(table, f"draft-{key}", row={}).put(table, key, row={})
+
+        async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+            add_draft(transaction)
+
+        add_draft(draft := Transaction())
+        async with asyncio.TaskGroup() as group:
+            is_one_shot = argument == "one_shot"
+            group.create_task(client.execute(draft) if is_one_shot else client.transact(run_attempt))
+
+    await open_connections()
+    for index in range(200):
+        task = asyncio.create_task(write_draft(str(index)))
+        for _ in range(1 + index % 4):
+            await asyncio.sleep(0)
+        task.cancel()
+        await client.execute(Transaction().put(table, str(index), row={"quantity": 2}))
+        await asyncio.wait([task])
+
+
 async def pass_generator() -> None:
     """Pass a function whose call does not run its body, and resend under the same key."""
 

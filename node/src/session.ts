@@ -19,8 +19,8 @@ const native: {
 
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
-function parseResponse(text: string): unknown {
-  const response: { failure?: JsonFailure } = JSON.parse(text);
+function parseResponse(text: string): { conflicting_ids?: number[] } {
+  const response: { failure?: JsonFailure; conflicting_ids?: number[] } = JSON.parse(text);
   if (response.failure) throw decodeFailure(response.failure);
   return response;
 }
@@ -35,6 +35,7 @@ export class Session {
   readonly #native: NativeSession;
   readonly #resolvers = new Map<number, (response: string) => void>();
   readonly #idsBySignal = new WeakMap<AbortSignal, Set<number>>();
+  readonly #signalsById = new Map<number, AbortSignal>();
   /** Keeps the event loop alive while requests run. */
   #timer?: NodeJS.Timeout;
   #lastId = 0;
@@ -77,11 +78,15 @@ export class Session {
   ): Promise<T> {
     // An invalid signal must throw before the request is sent.
     const signalIds = signal && this.#watchSignal(signal);
-    const immediateResponse = this.#native.submitRequest(id, `${JSON.stringify(header)}\n${body}`);
-    if (immediateResponse !== null) return parseResponse(immediateResponse) as T;
+    const headerJson = JSON.stringify(signal ? { ...header, is_cancellable: true } : header);
+    const immediateText = this.#native.submitRequest(id, `${headerJson}\n${body}`);
+    const immediateResponse = immediateText === null ? undefined : parseResponse(immediateText);
+    if (immediateResponse && !immediateResponse.conflicting_ids) return immediateResponse as T;
     if (this.#resolvers.size === 0) this.#timer = setInterval(() => undefined, MAX_TIMER_DELAY_MS);
     if (signal?.aborted) this.cancelRequest(id);
+    if (immediateResponse?.conflicting_ids) this.#startWrite(id, immediateResponse.conflicting_ids);
     signalIds?.add(id);
+    if (signal) this.#signalsById.set(id, signal);
     try {
       return parseResponse(await new Promise((resolve) => this.#resolvers.set(id, resolve))) as T;
     } catch (error) {
@@ -89,6 +94,7 @@ export class Session {
       throw error;
     } finally {
       signalIds?.delete(id);
+      this.#signalsById.delete(id);
     }
   }
 
@@ -104,6 +110,14 @@ export class Session {
 
   close(): void {
     this.#native.close();
+  }
+
+  /** Sends the write `id`, which an abort listener may have started before that of this session has run. */
+  #startWrite(id: number, conflictingIds: number[]): void {
+    for (const conflictingId of conflictingIds) {
+      if (this.#signalsById.get(conflictingId)?.aborted) this.cancelRequest(conflictingId);
+    }
+    this.#native.submitRequest(0, `{"method":"start","parent_id":${id}}`);
   }
 
   /** Returns the requests that `signal` cancels. They share a listener, because Node warns of more than ten. */

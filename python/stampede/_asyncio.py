@@ -86,7 +86,7 @@ async def _run_request(request: "_native.Request[T]") -> T:
     loop = asyncio.get_running_loop()
     dispatcher = _dispatchers.get(loop) or _dispatchers.setdefault(loop, _Dispatcher(loop))
     request_id = next(dispatcher.request_ids)
-    has_conflict = dispatcher.running_writes.add_request(request)
+    has_conflict = dispatcher.running_writes.add_request(request, request_id)
     try:
         if has_conflict:
             await _wait_for_cancellations(request)
@@ -97,7 +97,7 @@ async def _run_request(request: "_native.Request[T]") -> T:
         return await future
     finally:
         dispatcher.futures.pop(request_id, None)
-        dispatcher.running_writes.remove_request(request)
+        dispatcher.running_writes.remove_request(request_id)
 
 
 class AsyncPreparedTransaction:

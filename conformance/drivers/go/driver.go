@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,7 @@ func main() {
 		"fail_function":        failFunction,
 		"ignore_invalid_write": ignoreInvalidWrite,
 		"cancel_write":         cancelWrite,
+		"overwrite_drafts":     overwriteDrafts,
 		"cancel_function":      cancelFunction,
 		"read_stale_reference": readStaleReference,
 		"read_under_lock":      readUnderLock,
@@ -312,6 +314,41 @@ func cancelWrite() {
 	scanTable()
 	printOutcome(nil, queryError)
 	fmt.Println(failure.TransactionID)
+}
+
+// delayedContext stands for a goroutine that wakes long after its context has ended.
+type delayedContext struct {
+	context.Context
+	done chan struct{}
+}
+
+func (c delayedContext) Done() <-chan struct{} { return c.done }
+
+func overwriteDrafts() {
+	requireValue(client.Execute(ctx, untilSettled, stampede.Delete{Table: table, Key: "absent"}))
+	for index := 0; index < 200; index++ {
+		key := strconv.Itoa(index)
+		draft := []stampede.Operation{stampede.Put{Table: table, Key: "draft-" + key}, stampede.Put{Table: table, Key: key}}
+		parent, cancel := context.WithCancel(ctx)
+		callContext := delayedContext{parent, make(chan struct{})}
+		runTasks(2, func(task int) {
+			if task == 0 && argument == "one_shot" {
+				_, _ = client.Execute(callContext, nil, draft...)
+			} else if task == 0 {
+				_, _ = client.Transact(callContext, nil, func(transaction *stampede.Transaction) error {
+					return transaction.Write(draft...)
+				})
+			} else {
+				for end := time.Now().Add(time.Duration(2*index) * time.Microsecond); time.Now().Before(end); {
+					runtime.Gosched()
+				}
+				cancel()
+				requireValue(client.Execute(ctx, nil, stampede.Put{Table: table, Key: key, Row: stampede.Row{"quantity": 2}}))
+				close(callContext.done)
+			}
+		})
+		cancel()
+	}
 }
 
 func cancelFunction() {

@@ -9,6 +9,7 @@
 //! | `execute` | A transaction | `{"commit": ...}` |
 //! | `begin` | | `{"attempt_count": N, "timeout_ms": N}` |
 //! | `cancel` | | `{}`, always at once. The request `parent_id`, or the call of that attempt, ends as at its timeout |
+//! | `start` | | `{}`, always at once. The write `parent_id` may be sent |
 //! | `write` | One operation | `{}`, always at once |
 //! | `read` | A transaction | `{"results": [...]}` |
 //! | `commit`, `abort` | | `{"commit": ...}`, that of `begin`, or `{}` to report the function's error |
@@ -19,6 +20,11 @@
 //!
 //! A response with `attempt_count` or `rows` leaves the attempt or the scan under the id of its request. Later
 //! requests name that id as their `parent_id`, so an attempt that has ended cannot reach its successor.
+//!
+//! A package that learns of a cancellation only after the application's next write may have started sets
+//! `is_cancellable` on `execute` and `commit`. A write that has this flag, or that conflicts with a running one that
+//! has it, at once returns `{"conflicting_ids": [...]}`, which is not its response. The package sends `cancel` for each
+//! of those requests, and for this one, whose caller has cancelled it, and then `start`.
 
 mod cancellation;
 mod methods;

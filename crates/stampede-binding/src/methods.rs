@@ -6,11 +6,13 @@ use std::time::Instant;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustc_hash::FxHashMap;
+use stampede_client::machine::{RowWrite, iterate_row_writes};
 use stampede_client::{
     Attempt, CallStep, Cancellation, Client, Error, ErrorCode, Failure, TablePage, TableScan,
     Transaction,
 };
 use stampede_json::{JsonOperation, TableScanRequest, TransactionRequest, decode_cursor};
+use tokio::sync::oneshot;
 
 use crate::cancellation::Canceller;
 use crate::request::{Header, Method};
@@ -20,8 +22,16 @@ use crate::{RequestId, create_invalid_error, lock_mutex, parse_json};
 
 /// What a request id stands for.
 pub(crate) enum Resource {
-    RunningRequest(Canceller),
-    Attempt { attempt: Box<Attempt>, _session: Option<Arc<RunningSession>> },
+    RunningRequest {
+        canceller: Canceller,
+        /// The request is not sent until this is dropped.
+        start_guard: Option<oneshot::Sender<()>>,
+    },
+    Attempt {
+        attempt: Box<Attempt>,
+        row_writes: Vec<RowWrite>,
+        _session: Option<Arc<RunningSession>>,
+    },
     Scan(Box<TableScan>),
 }
 
@@ -29,8 +39,8 @@ impl Resource {
     /// Makes an attempt keep `session` running.
     pub fn with_session(self, session: &Arc<RunningSession>) -> Self {
         match self {
-            Self::Attempt { attempt, .. } => {
-                Self::Attempt { attempt, _session: Some(session.clone()) }
+            Self::Attempt { attempt, row_writes, .. } => {
+                Self::Attempt { attempt, row_writes, _session: Some(session.clone()) }
             }
             other => other,
         }
@@ -40,7 +50,7 @@ impl Resource {
     /// that an earlier request of the call may have committed.
     pub fn cancel_request(&mut self) {
         match self {
-            Self::RunningRequest(canceller) => canceller.cancel_request(),
+            Self::RunningRequest { canceller, .. } => canceller.cancel_request(),
             Self::Attempt { attempt, .. } => attempt.get_cancellation().cancel_call(),
             Self::Scan(_) => {}
         }
@@ -52,19 +62,28 @@ pub(crate) type Resources = std::sync::Mutex<FxHashMap<RequestId, Resource>>;
 pub(crate) type Outcome = Result<(Response, Option<Resource>), Failure>;
 type Task = (Canceller, BoxFuture<'static, Outcome>);
 
-/// Returns the task of `message`, or `None` for a write or a cancellation. A read or a write takes its position
-/// in the order of its attempt before this returns.
+/// A request whose response is not known at once.
+pub(crate) struct PendingRequest {
+    pub task: Task,
+    pub row_writes: Vec<RowWrite>,
+    pub is_cancellable: bool,
+}
+
+/// Returns the request of `message`, or `None` if its response is empty and known at once. A read or a write takes
+/// its position in the order of its attempt before this returns.
 pub(crate) fn start_request(
     client: &Client,
     resources: &Resources,
     message: &[u8],
-) -> Result<Option<Task>, Failure> {
+) -> Result<Option<PendingRequest>, Failure> {
     let (header, body) =
         message.split_at(message.iter().position(|&byte| byte == b'\n').unwrap_or(message.len()));
     let header: Header = parse_json(header)?;
-    Ok(Some(match header.method {
+    let (is_cancellable, mut row_writes) = (header.is_cancellable, Vec::new());
+    let task = match header.method {
         Method::Execute => {
             let (mut call, transaction) = (header.start_call(client), parse_transaction(body)?);
+            row_writes.extend(iterate_row_writes(transaction.as_bytes()));
             let canceller = Canceller::Call(call.get_cancellation().clone());
             let task = async move {
                 let commit = call.execute(&transaction).await?;
@@ -85,28 +104,40 @@ pub(crate) fn start_request(
             lock_mutex(resources).entry(header.parent_id).and_modify(Resource::cancel_request);
             return Ok(None);
         }
+        Method::Start => {
+            if let Some(Resource::RunningRequest { start_guard, .. }) =
+                lock_mutex(resources).get_mut(&header.parent_id)
+            {
+                *start_guard = None;
+            }
+            return Ok(None);
+        }
         Method::Write => {
             let write = header
                 .error_message
                 .map_or_else(|| parse_write(body), |text| Err(create_invalid_error(text)));
             let write = write.map_err(|error| error.with_operation_index(0));
-            return access_attempt(resources, header.parent_id, |attempt| {
+            return access_attempt(resources, header.parent_id, |attempt, row_writes| {
+                row_writes
+                    .extend(write.iter().flat_map(|write| iterate_row_writes(write.as_bytes())));
                 attempt.buffer_writes(write)
             })
             .map(|()| None);
         }
         Method::Read => {
             let reads = parse_transaction(body)?;
-            let results =
-                access_attempt(resources, header.parent_id, |attempt| attempt.start_read(reads))?;
+            let results = access_attempt(resources, header.parent_id, |attempt, _| {
+                attempt.start_read(reads)
+            })?;
             start_read(async { Ok((Response::Results(results.await?), None)) })
         }
         Method::Commit => {
-            let attempt = take_attempt(resources, header.parent_id)?;
+            let attempt;
+            (attempt, row_writes) = take_attempt(resources, header.parent_id)?;
             start_step(attempt.get_cancellation().clone(), attempt.commit())
         }
         Method::Abort => {
-            let attempt = take_attempt(resources, header.parent_id)?;
+            let (attempt, _) = take_attempt(resources, header.parent_id)?;
             let cancellation = attempt.get_cancellation().clone();
             start_step(cancellation, attempt.abort(header.into_function_error()))
         }
@@ -129,7 +160,8 @@ pub(crate) fn start_request(
             let response = run_stateless_method(client.clone(), header, Instant::now());
             start_read(async { Ok((response.await?, None)) })
         }
-    }))
+    };
+    Ok(Some(PendingRequest { task, row_writes, is_cancellable }))
 }
 
 async fn run_stateless_method(
@@ -198,17 +230,20 @@ fn parse_write(body: &[u8]) -> Result<Transaction, Error> {
 fn access_attempt<V>(
     resources: &Resources,
     id: RequestId,
-    access: impl FnOnce(&mut Attempt) -> Result<V, Failure>,
+    access: impl FnOnce(&mut Attempt, &mut Vec<RowWrite>) -> Result<V, Failure>,
 ) -> Result<V, Failure> {
     match lock_mutex(resources).get_mut(&id) {
-        Some(Resource::Attempt { attempt, .. }) => access(attempt),
+        Some(Resource::Attempt { attempt, row_writes, .. }) => access(attempt, row_writes),
         _ => Err(create_ended_failure()),
     }
 }
 
-fn take_attempt(resources: &Resources, id: RequestId) -> Result<Box<Attempt>, Failure> {
+fn take_attempt(
+    resources: &Resources,
+    id: RequestId,
+) -> Result<(Box<Attempt>, Vec<RowWrite>), Failure> {
     match lock_mutex(resources).remove(&id) {
-        Some(Resource::Attempt { attempt, .. }) => Ok(attempt),
+        Some(Resource::Attempt { attempt, row_writes, .. }) => Ok((attempt, row_writes)),
         _ => Err(create_ended_failure()),
     }
 }
@@ -224,7 +259,7 @@ fn convert_step(step: CallStep) -> Outcome {
                 count: attempt.get_attempt_count(),
                 timeout: attempt.get_remaining_time(),
             },
-            Some(Resource::Attempt { attempt, _session: None }),
+            Some(Resource::Attempt { attempt, row_writes: Vec::new(), _session: None }),
         ),
         CallStep::Committed(commit) => (Response::Commit(commit, Vec::new()), None),
         CallStep::FunctionFailed => (Response::Empty, None),

@@ -18,6 +18,7 @@ pub(crate) enum Method {
     Execute,
     Begin,
     Cancel,
+    Start,
     Write,
     Read,
     Commit,
@@ -71,6 +72,8 @@ pub(crate) struct Header {
     deadline_unix_us: Option<i64>,
     #[serde(default)]
     until_settled: bool,
+    #[serde(default)]
+    pub is_cancellable: bool,
     /// For `abort`, the error of the function. For `write`, why the package could not encode the operation.
     pub error_message: Option<String>,
     error_code: Option<String>,

@@ -10,6 +10,7 @@ use stampede_client::{
 };
 use stampede_json::{FeedReadResponse, JsonResult, RowView, TableScanResponse};
 
+use crate::RequestId;
 use crate::request::JsonKey;
 
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
@@ -53,6 +54,8 @@ impl Formatter for IntegerFormat {
 /// The result of a request.
 pub(crate) enum Response {
     Empty,
+    /// Not a result: the request waits for `start`.
+    ConflictingIds(Vec<RequestId>),
     Commit(Commit, Vec<OperationResult>),
     /// The number of a new attempt, and the time within which it must commit.
     Attempt {
@@ -70,6 +73,7 @@ pub(crate) enum Response {
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 enum JsonResponse<'a> {
+    ConflictingIds(&'a [RequestId]),
     Commit {
         is_replay: bool,
         attempt_count: u32,
@@ -111,6 +115,7 @@ impl Response {
             Self::Results(results) => {
                 JsonResponse::Results(results.iter().map(Into::into).collect())
             }
+            Self::ConflictingIds(ids) => JsonResponse::ConflictingIds(ids),
             Self::Key(key) => JsonResponse::Key(key.to_string()),
             Self::Status(status) => return encode_status(status, format),
             Self::Failure(failure) => JsonResponse::Failure(failure.into()),

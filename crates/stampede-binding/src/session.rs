@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, Mutex, Weak};
 
+use stampede_client::machine::RunningWrites;
 use stampede_client::{Client, Error, ErrorCode};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::methods::{Outcome, Resource, Resources, start_request};
+use crate::methods::{Outcome, PendingRequest, Resource, Resources, start_request};
 use crate::options::JsonOptions;
 use crate::response::{IntegerFormat, Response};
 use crate::{create_invalid_error, lock_mutex, parse_json};
@@ -20,6 +21,8 @@ pub(crate) struct RunningSession {
     client: Client,
     runtime: Handle,
     resources: Resources,
+    /// The requests with `is_cancellable`.
+    running_writes: Mutex<RunningWrites>,
     format: IntegerFormat,
     deliver_response: Box<dyn Fn(RequestId, Vec<u8>) + Send + Sync>,
     /// The thread ends when this is dropped.
@@ -27,7 +30,36 @@ pub(crate) struct RunningSession {
 }
 
 impl RunningSession {
+    /// Runs `request`. If it waits for `start`, returns the ids of the running writes that conflict with it.
+    fn spawn_request(
+        self: Arc<Self>,
+        id: RequestId,
+        request: PendingRequest,
+    ) -> Option<Vec<RequestId>> {
+        let PendingRequest { task: (canceller, future), row_writes, is_cancellable } = request;
+        // Another thread must be able to cancel each id that it finds.
+        let mut running_writes = lock_mutex(&self.running_writes);
+        let mut conflicting_ids = Vec::from_iter(running_writes.iterate_conflicts(&row_writes));
+        if is_cancellable {
+            running_writes.add_request(id, &row_writes);
+        }
+        let needs_start = is_cancellable && !row_writes.is_empty() || !conflicting_ids.is_empty();
+        let (start_guard, start) = needs_start.then(oneshot::channel).unzip();
+        lock_mutex(&self.resources).insert(id, Resource::RunningRequest { canceller, start_guard });
+        drop(running_writes);
+        self.runtime.clone().spawn(async move {
+            if let Some(start) = start {
+                _ = start.await;
+            }
+            self.finish_request(id, future.await);
+        });
+        conflicting_ids.sort_unstable();
+        conflicting_ids.dedup();
+        needs_start.then_some(conflicting_ids)
+    }
+
     fn finish_request(self: Arc<Self>, id: RequestId, outcome: Outcome) {
+        lock_mutex(&self.running_writes).remove_request(id);
         let (mut response, resource) =
             outcome.unwrap_or_else(|failure| (Response::Failure(failure), None));
         let mut resources = lock_mutex(&self.resources);
@@ -73,6 +105,7 @@ impl Session {
                 client: Client::new(options)?,
                 runtime: runtime.clone(),
                 resources: Resources::default(),
+                running_writes: Mutex::default(),
                 format,
                 deliver_response: Box::new(deliver_response),
                 _thread_guard,
@@ -83,18 +116,18 @@ impl Session {
     }
 
     /// Starts the request `message`. Returns its response if that is known at once, and else delivers it later.
+    /// A write that waits for `start` returns its `conflicting_ids` too.
     pub fn submit_request(&self, id: RequestId, message: &[u8]) -> Option<Vec<u8>> {
         let Some(running) = self.running.upgrade() else {
             return Some(Self::create_closed_response());
         };
-        let (canceller, task) = match start_request(&running.client, &running.resources, message) {
-            Ok(Some(task)) => task,
-            Ok(None) => return Some(Response::Empty.encode(running.format)),
-            Err(failure) => return Some(Response::Failure(failure).encode(running.format)),
+        let format = running.format;
+        let response = match start_request(&running.client, &running.resources, message) {
+            Ok(Some(request)) => Response::ConflictingIds(running.spawn_request(id, request)?),
+            Ok(None) => Response::Empty,
+            Err(failure) => Response::Failure(failure),
         };
-        lock_mutex(&running.resources).insert(id, Resource::RunningRequest(canceller));
-        running.runtime.clone().spawn(async move { running.finish_request(id, task.await) });
-        None
+        Some(response.encode(format))
     }
 
     /// Returns the response to a request for a session that is closed or freed.
@@ -170,6 +203,29 @@ mod tests {
         send_request(&queued, 0, &format!("{{\"method\":\"write\",\"parent_id\":1}}\n{DELETION}"));
         let response = send_request(&queued, 2, r#"{"method":"commit","parent_id":1}"#);
         assert_eq!(response["failure"]["message"], "the caller cancelled the call");
+    }
+
+    #[test]
+    fn write_lists_only_the_cancellable_writes_that_could_overwrite_it() {
+        let queued = open_session();
+        let submit_write = |id, is_cancellable, operation: &str| {
+            let header = format!(
+                r#"{{"method":"execute","timeout_ms":600000,"is_cancellable":{is_cancellable}}}"#
+            );
+            let message = format!("{header}\n{{\"operations\":[{operation}]}}");
+            let response = queued.session.submit_request(id, message.as_bytes())?;
+            Some(serde_json::from_slice::<Value>(&response).unwrap()["conflicting_ids"].to_string())
+        };
+        let addition = r#"{"op":"update","table":"carts","key":"ada","add":{"count":1}}"#;
+        assert_eq!(submit_write(1, false, DELETION), None);
+        assert_eq!(submit_write(2, true, addition).unwrap(), "[]");
+        assert_eq!(submit_write(3, true, addition).unwrap(), "[]");
+        assert_eq!(submit_write(4, false, &DELETION.replace("ada", "bob")), None);
+        assert_eq!(submit_write(5, false, DELETION).unwrap(), "[2,3]");
+        send_request(&queued, 0, r#"{"method":"cancel","parent_id":2}"#);
+        send_request(&queued, 0, r#"{"method":"start","parent_id":2}"#);
+        queued.wait_for_responses();
+        assert_eq!(submit_write(6, false, DELETION).unwrap(), "[3]");
     }
 
     #[test]

@@ -291,6 +291,35 @@ impl Driver {
         self.scan_table().await
     }
 
+    async fn overwrite_drafts(&self) -> Outcome {
+        let (table, is_one_shot) = (self.table, self.argument == "one_shot");
+        for index in 0..200 {
+            let (client, key) = (self.client.clone(), &index.to_string());
+            let [mut draft, mut cart] = [(); 2].map(|()| Transaction::new());
+            draft.put((table, &format!("draft-{key}")), &Row::new());
+            draft.put((table, key), &Row::new());
+            cart.put((table, key), &Row::new().with("quantity", 2));
+            let task = tokio::spawn(async move {
+                let run_attempt = |transaction: TransactionHandle| {
+                    std::future::ready(transaction.write(|writes| writes.append(&draft)))
+                };
+                if is_one_shot {
+                    client.execute(&draft).await.map(drop)
+                } else {
+                    client.transact(run_attempt).await
+                }
+            });
+            for _ in 0..=index % 4 {
+                tokio::task::yield_now().await;
+            }
+            task.abort();
+            // The future is dropped only when the task ends.
+            drop(task.await);
+            self.client.execute(&cart).await?;
+        }
+        Ok(())
+    }
+
     async fn read_stale_reference(&self) -> Outcome {
         let table = self.table;
         let run_attempt = async |transaction: TransactionHandle| {
@@ -434,6 +463,7 @@ async fn main() -> Outcome {
         "fail_function" => driver.fail_function().await,
         "ignore_invalid_write" => driver.ignore_invalid_write().await,
         "cancel_write" => driver.cancel_write().await,
+        "overwrite_drafts" => driver.overwrite_drafts().await,
         "read_stale_reference" => driver.read_stale_reference().await,
         "read_under_lock" => driver.read_under_lock().await,
         "clear_expiry_updates" => driver.clear_expiry_updates().await,

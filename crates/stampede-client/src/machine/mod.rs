@@ -57,7 +57,7 @@ use self::continuation::Continuation;
 pub(crate) use self::executor::create_cancellation_error;
 use self::executor::{Executor, Submission};
 #[doc(hidden)]
-pub use self::executor::{RowWrite, iterate_row_writes};
+pub use self::executor::{RowWrite, RunningWrites, iterate_row_writes};
 use self::idempotency::KeyClaim;
 use self::interactive::InteractiveState;
 pub use self::interactive::{InteractiveEvent, InteractiveTransaction};

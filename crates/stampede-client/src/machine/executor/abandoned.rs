@@ -39,7 +39,7 @@ pub struct RowWrite {
 
 impl RowWrite {
     /// Iterates over the writes whose order relative to this one matters.
-    pub fn iterate_conflicts(self) -> impl Iterator<Item = Self> {
+    pub(super) fn iterate_conflicts(self) -> impl Iterator<Item = Self> {
         let addition = (!self.is_addition).then_some(Self { is_addition: true, ..self });
         addition.into_iter().chain([Self { is_addition: false, ..self }])
     }

@@ -8,6 +8,7 @@ mod backlog;
 mod cancellation;
 mod dispatch;
 mod response;
+mod running_writes;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
@@ -25,6 +26,7 @@ use self::backlog::Backlog;
 use self::cancellation::CancelledCalls;
 pub(crate) use self::cancellation::create_cancellation_error;
 use self::dispatch::WaitKey;
+pub use self::running_writes::RunningWrites;
 use super::backoff::RetryPolicy;
 use super::direct::DirectAttempts;
 use super::forwarding::ResponseForwarding;
