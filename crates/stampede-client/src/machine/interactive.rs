@@ -194,6 +194,16 @@ enum FailureProof {
     OrderedCommit,
 }
 
+/// What a probe has shown about the failure of a buffered write. It releases the reservation, so a busy row would
+/// invalidate a second one, and any other later validation.
+#[derive(Debug)]
+enum ProbeResult {
+    /// This is the first failure, with its rows, at an instant at which all cached reads were valid.
+    Proven(Error),
+    /// An earlier write may fail too, so the attempt must be repeated.
+    Inconclusive,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct InteractiveState {
     pub options: TransactionOptions,
@@ -217,8 +227,9 @@ pub(super) struct InteractiveState {
     fetch_failure: Option<Failure>,
     /// The failure of a buffered write that a read has reported. An abort records it under the key.
     write_failure: Option<Failure>,
+    probe_result: Option<ProbeResult>,
     failure_proof: FailureProof,
-    /// The `get`s with which an ordered commit makes the server return the rows of the write that failed last.
+    /// The `get`s with which an ordered commit or a probe makes the server return the rows of the write that last failed without them.
     returned_row_reads: Transaction,
     keeps_key_open: bool,
     phase: Phase,
@@ -258,7 +269,11 @@ impl InteractiveState {
         let results = reads.iterate().map(|read| self.workspace.resolve_read(&read, &mut missing));
         let results = results.collect::<Result<Vec<_>, _>>().map_err(|error| {
             missing.clear();
-            self.workspace.find_earlier_error(&error, &mut missing).unwrap_or(error)
+            match &self.probe_result {
+                Some(ProbeResult::Proven(first_error)) => first_error.clone(),
+                Some(ProbeResult::Inconclusive) => error,
+                None => self.workspace.find_earlier_error(&error, &mut missing).unwrap_or(error),
+            }
         });
         if missing.get_operation_count() > 0 {
             let (reads, write_error) = (reads.clone(), results.err());
@@ -279,13 +294,17 @@ impl InteractiveState {
     }
 
     fn start_probe(&mut self, write_error: Error) -> Step {
-        let writes = self.workspace.get_writes();
         // A placeholder may name a write that is not buffered yet.
-        let failed = find_failed_operation(writes, &write_error);
-        let Some(failed) = failed.filter(|_| writes.validate().is_ok()) else {
+        let writes = &self.workspace.get_writes().bind_missing_choices();
+        if let Err(error) = writes.validate() {
+            return self.report_write_error(error);
+        }
+        let Some(failed) = find_failed_operation(self.workspace.get_writes(), &write_error) else {
             return self.report_write_error(write_error);
         };
-        let probe = Probe::new(self.workspace.create_validation(), writes, failed);
+        let mut checks = self.workspace.create_validation();
+        checks.append(&self.returned_row_reads);
+        let probe = Probe::new(checks, writes, failed);
         let transaction = probe.transaction.clone();
         self.phase = Phase::Probing { probe, write_error };
         self.start_validation(transaction)
@@ -293,24 +312,44 @@ impl InteractiveState {
 
     fn handle_probe(&mut self, result: Result<Option<Error>, Error>, write_error: Error) -> Step {
         match result {
-            // The probe has validated the reads, and has released their reservation.
-            Ok(Some(error)) => {
-                self.workspace.remove_unused_reads();
+            Ok(Some(error)) if !self.lacks_returned_rows(&error) => {
                 (self.fetch_count, self.has_unconfirmed_reads) = (1, false);
+                self.probe_result = Some(ProbeResult::Proven(error.clone()));
                 self.report_write_error(error)
             }
-            // A read is out of date, so the attempt will be repeated.
-            Ok(None) => {
+            Ok(Some(error)) if self.request_returned_rows(&error) => self.start_probe(write_error),
+            Ok(_) => {
                 self.has_unconfirmed_reads = true;
+                self.probe_result = Some(ProbeResult::Inconclusive);
                 self.report_write_error(write_error)
             }
             Err(error) => self.report_fetch_error(error),
         }
     }
 
+    fn lacks_returned_rows(&self, error: &Error) -> bool {
+        find_failed_operation(self.workspace.get_writes(), error)
+            .is_some_and(|write| write.lacks_returned_rows(error))
+    }
+
+    /// Makes later ordered requests read the rows that `error` lacks. Returns false if they already did.
+    fn request_returned_rows(&mut self, error: &Error) -> bool {
+        let mut reads = Transaction::new();
+        if let Some(write) = find_failed_operation(self.workspace.get_writes(), error) {
+            append_returned_row_reads(&mut reads, &write);
+        }
+        let is_new = reads.as_bytes() != self.returned_row_reads.as_bytes();
+        self.returned_row_reads = reads;
+        is_new
+    }
+
     pub fn start_commit(&mut self) -> Step {
         if let Some(failure) = self.fetch_failure.take() {
             return self.finish_with_failure(failure, None);
+        }
+        // Whatever the function did after the probe, it could only append to the writes that fail.
+        if let Some(ProbeResult::Proven(error)) = &self.probe_result {
+            return self.finish_with_failure(error.clone().into(), None);
         }
         let writes = self.workspace.get_writes();
         if writes.get_operation_count() == 0 && self.claim.is_none() && !self.needs_validation() {
@@ -377,6 +416,7 @@ impl InteractiveState {
             (Phase::Reading { write_error: Some(write_error), .. }, Err(failure))
                 if failure.error.code == ErrorCode::PermissionDenied =>
             {
+                self.workspace.use_all_reads();
                 self.start_probe(write_error)
             }
             (Phase::Reading { reads, missing, .. }, result) => {
@@ -513,16 +553,13 @@ impl InteractiveState {
         let writes = self.workspace.get_writes();
         if self.failure_proof != FailureProof::OrderedCommit {
             self.failure_proof = FailureProof::EarlierRead;
-        } else if let Some(write) = find_failed_operation(writes, error) {
-            if !write.lacks_returned_rows(error) {
+        } else if find_failed_operation(writes, error).is_some() {
+            if !self.lacks_returned_rows(error) {
                 return self.finish_with_failure(failure, None);
             }
-            let mut reads = Transaction::new();
-            append_returned_row_reads(&mut reads, &write);
-            if reads.as_bytes() == self.returned_row_reads.as_bytes() {
+            if !self.request_returned_rows(error) {
                 return self.confirm_failure(failure, &Transaction::new());
             }
-            self.returned_row_reads = reads;
             return self.send_commit();
         }
         let earlier_reads = create_earlier_reads(writes, error);
@@ -573,7 +610,7 @@ impl InteractiveState {
         let check_index = reads.iterate().position(|read| Some(read.bytes) == outdated);
         (self.workspace, self.phase) = (Workspace::default(), Phase::Idle);
         self.attempt_count += 1;
-        self.write_failure = None;
+        (self.write_failure, self.probe_result) = (None, None);
         (self.fetch_count, self.read_call_count, self.keeps_key_open) = (0, 0, false);
         Ok((reads, check_index.map(|index| index as u32)))
     }
@@ -622,6 +659,9 @@ impl InteractiveState {
     }
 
     fn finish_abort(&mut self) -> Step {
+        if matches!(self.probe_result, Some(ProbeResult::Inconclusive)) {
+            return Step::Reserve(None);
+        }
         let Some(claim) = self.create_final_claim() else {
             return Step::Emit(InteractiveEvent::Aborted);
         };

@@ -35,12 +35,14 @@ impl Probe {
     pub fn find_error(&self, result: Result<Commit, Failure>) -> Result<Option<Error>, Error> {
         let Err(Failure { error, .. }) = result else { return Ok(None) };
         match error.operation_index {
-            Some(index) => {
-                let index = index.checked_sub(self.prefix_count);
-                let index =
-                    index.filter(|&index| index < self.tested_count && !error.code.is_retryable());
-                Ok(index.map(|index| error.with_operation_index(index)))
-            }
+            Some(_) if error.code.is_retryable() => Ok(None),
+            Some(index) => match index.checked_sub(self.prefix_count) {
+                Some(index) if index < self.tested_count => {
+                    Ok(Some(error.with_operation_index(index)))
+                }
+                _ if error.code == ErrorCode::ConditionFailed => Ok(None),
+                _ => Err(Error { operation_index: None, ..error }),
+            },
             None if error.code == ErrorCode::OutcomeUnknown => {
                 Err(Error { code: ErrorCode::Timeout, ..error })
             }

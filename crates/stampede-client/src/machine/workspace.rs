@@ -140,9 +140,9 @@ impl Workspace {
             .filter_map(|(bytes, read)| Some((Operation::read(&mut &bytes[..])?, &read.result)))
     }
 
-    /// Forgets the reads that the attempt does not depend on.
-    pub fn remove_unused_reads(&mut self) {
-        self.reads.retain(|_, read| read.is_used);
+    /// Makes the attempt depend on every cached read, so that one validation also covers its later reads of those.
+    pub fn use_all_reads(&mut self) {
+        self.reads.values_mut().for_each(|read| read.is_used = true);
     }
 
     /// Returns whether reads that validate have also been valid at every earlier instant. A version

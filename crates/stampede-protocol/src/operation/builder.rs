@@ -22,7 +22,8 @@ use crate::encoding::{
 use crate::error::Error;
 use crate::id::LogIndex;
 use crate::placeholder::{
-    PLACEHOLDER_TAG, Placeholder, find_placeholder, write_bound_row, write_bound_value,
+    PLACEHOLDER_TAG, Placeholder, find_placeholder, to_chosen_value, write_bound_row,
+    write_bound_value,
 };
 use crate::result::ScanPage;
 use crate::row::RowRef;
@@ -244,6 +245,29 @@ impl Transaction {
             }
             self.copy_label(other, index);
         }
+    }
+
+    /// Returns a copy of these validated operations, with an empty string for each [`Placeholder::Chosen`] that
+    /// names an operation after the last one.
+    pub fn bind_missing_choices(&self) -> Self {
+        let resolve = |placeholder| match placeholder {
+            Placeholder::Chosen(index) if index as usize >= self.operation_count => {
+                to_chosen_value(b"")
+            }
+            _ => ValueRef::Placeholder(placeholder),
+        };
+        let mut bound = Self::new();
+        for (index, operation) in (0..).zip(self.iterate()) {
+            let offset = bound.bytes.len();
+            if operation.has_placeholders() {
+                bound.push_rewritten(&operation, operation.iterate_conditions(), &resolve);
+                flag_placeholders(&mut bound.bytes[offset..]);
+            } else {
+                bound.push(&operation);
+            }
+            bound.copy_label(self, index);
+        }
+        bound
     }
 
     /// Makes this a copy of the operations of `other`. If those have labels, the servers will report the first

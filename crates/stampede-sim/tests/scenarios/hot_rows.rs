@@ -4,6 +4,7 @@ mod failing_writes;
 mod passive_reads;
 mod recovery;
 mod reservation_deadlocks;
+mod restricted_failures;
 mod starvation;
 mod unconfirmed_reads;
 
