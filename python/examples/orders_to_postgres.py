@@ -8,11 +8,16 @@ python orders_to_postgres.py postgresql://localhost/shop
 
 A feed delivers a page again until the next read acknowledges it. So each page is one PostgreSQL
 transaction, which also stores the last position of each partition, and skips the repeats.
+
+If the feed has dropped changes, the consumer records that in `feed_losses`, and continues. It
+reports the loss until you have corrected your data from a scan of the orders, and deleted the rows
+of `feed_losses` that preceded the scan.
 """
 
 import argparse
 import json
 import math
+import sys
 from decimal import Decimal
 
 import psycopg
@@ -32,9 +37,16 @@ CREATE TABLE IF NOT EXISTS feed_positions (
     partition integer,
     position numeric NOT NULL,
     PRIMARY KEY (feed, partition)
+);
+CREATE TABLE IF NOT EXISTS feed_losses (
+    feed text NOT NULL,
+    lost_count bigint NOT NULL,
+    reported_at timestamptz NOT NULL DEFAULT now()
 )
 """
 COPY_EVENTS = "COPY order_events (shopper, order_id, kind, fields, commit_time_us) FROM STDIN"
+INSERT_LOSS = "INSERT INTO feed_losses (feed, lost_count) VALUES (%s, %s)"
+SELECT_LAST_LOSS = "SELECT reported_at FROM feed_losses WHERE feed = %s ORDER BY 1 DESC LIMIT 1"
 SELECT_POSITIONS = "SELECT partition, position FROM feed_positions WHERE feed = %s"
 UPSERT_POSITION = """
 INSERT INTO feed_positions VALUES (%s, %s, %s)
@@ -79,10 +91,10 @@ def is_new_position(position: int, last_position: int) -> bool:
 
 
 def store_page(database: psycopg.Connection, feed: str, page: FeedPage) -> None:
-    """Store the changes of `page` that are not stored yet."""
-    if page.lost_count:
-        raise RuntimeError(f"feed {feed!r} has dropped {page.lost_count} changes: scan the orders")
+    """Store the changes of `page` that are not stored yet, and any loss that it reports."""
     with database.transaction(), database.cursor() as cursor:
+        if page.lost_count:
+            cursor.execute(INSERT_LOSS, [feed, page.lost_count])
         # An earlier consumer may still be running, or committing its last page.
         cursor.execute("LOCK TABLE feed_positions IN EXCLUSIVE MODE")
         positions: dict[int, Decimal] = dict(cursor.execute(SELECT_POSITIONS, [feed]).fetchall())
@@ -98,6 +110,14 @@ def store_page(database: psycopg.Connection, feed: str, page: FeedPage) -> None:
         cursor.executemany(UPSERT_POSITION, [(feed, *item) for item in last_positions.items()])
 
 
+def report_loss(database: psycopg.Connection, feed: str) -> bool:
+    """Print the last loss of `feed` that is still in `feed_losses`. Return whether there is one."""
+    if loss := database.execute(SELECT_LAST_LOSS, [feed]).fetchone():
+        remedy = "scan the orders, and then delete its earlier rows from feed_losses"
+        print(f"feed {feed!r} reported dropped changes at {loss[0]}: {remedy}", file=sys.stderr)
+    return loss is not None
+
+
 def main() -> None:
     """Copy the feed until it is empty, or with `--follow` until the process is stopped."""
     parser = argparse.ArgumentParser(description="Stream a feed of orders into PostgreSQL.")
@@ -107,11 +127,17 @@ def main() -> None:
     arguments = parser.parse_args()
     with Client() as client, psycopg.connect(arguments.database_url, autocommit=True) as database:
         database.execute(SCHEMA)
+        if arguments.follow:
+            report_loss(database, arguments.feed)
         page = client.read_feed(arguments.feed)
         while (has_changes := page.changes or page.lost_count) or arguments.follow:
             if has_changes:
                 store_page(database, arguments.feed, page)
+            if page.lost_count and arguments.follow:
+                report_loss(database, arguments.feed)
             page = client.read_feed(arguments.feed, page.cursor)
+        if report_loss(database, arguments.feed):
+            sys.exit(1)
 
 
 if __name__ == "__main__":

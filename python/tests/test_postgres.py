@@ -103,6 +103,33 @@ def test_every_value_is_stored_and_can_be_queried(private_servers, database_url)
         assert events.fetchall() == [("paid", values)]
 
 
+def test_consumer_passes_a_loss_and_reports_it_until_it_is_deleted(private_servers, database_url):
+    addresses = [server["address"] for server in private_servers]
+    environment = {**os.environ, "STAMPEDE_CLUSTER": ",".join(addresses)}
+    creation = [BINARY, "feed", "create", "postgres", "--table=orders", "--max-bytes=1MiB"]
+    subprocess.run(creation, env=environment, check=True)
+
+    def run_consumer():
+        command = [sys.executable, EXAMPLE, database_url]
+        return subprocess.run(command, env=environment, check=False, timeout=60).returncode
+
+    with (
+        stampede.Client(addresses) as client,
+        psycopg.connect(database_url, autocommit=True) as database,
+    ):
+        # A partition may exceed its share by 64 MiB.
+        large_order = stampede.Transaction().put("orders", "ada", "1", row={"note": 10**6 * "x"})
+        for _ in range(80):
+            client.execute(large_order, until_settled=True)
+        assert run_consumer() == 1
+        client.execute(stampede.Transaction().put("orders", "ada", "2", row={}), until_settled=True)
+        assert run_consumer() == 1
+        later_events = database.execute("SELECT count(*) FROM order_events WHERE order_id = '2'")
+        assert later_events.fetchone() == (1,)
+        database.execute("DELETE FROM feed_losses")
+        assert run_consumer() == 0
+
+
 def test_change_of_a_later_cluster_is_no_repeat_despite_its_lower_position(database_url):
     example = runpy.run_path(str(EXAMPLE))
 
