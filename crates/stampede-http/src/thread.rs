@@ -192,6 +192,7 @@ impl Session {
             .keep_alive(refusal.is_none())
             .half_close(true)
             .max_buf_size(MAX_BUFFER_BYTES)
+            .max_header_size(MAX_BUFFER_BYTES)
             // A response is then queued, not copied, so its charge lasts until it is sent.
             .writev(true)
             .serve_connection(TokioIo::new(stream), service_fn(handle_request));

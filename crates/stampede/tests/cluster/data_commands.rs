@@ -83,6 +83,14 @@ async fn rows_are_written_read_and_listed() {
 }
 
 #[tokio::test]
+async fn key_that_transact_generates_has_the_retention_of_the_request() {
+    let cluster = TestCluster::start().await;
+    let operations = json!([{"op": "delete", "table": "t", "key": "k"}]);
+    let body = json!({"key_retention_ms": 1, "operations": operations});
+    run_line(&cluster, &format!("transact {body}")).await.assert_failure(2, "key retention is 1ms");
+}
+
+#[tokio::test]
 async fn exit_codes_separate_the_outcomes() {
     let started_at = std::time::Instant::now();
     let mut cluster = TestCluster::start().await;

@@ -91,12 +91,13 @@ impl RequestArguments {
     }
 
     /// Runs a transaction, and prints the response if `--json` is given. A write without a key gets a
-    /// generated one with `scope`, and a read ignores its key.
+    /// generated one with `scope` and `retention`, and a read ignores its key.
     async fn run_transaction(
         &self,
         transaction: &Transaction,
         mut options: TransactionOptions,
         scope: &str,
+        retention: Option<Duration>,
     ) -> anyhow::Result<Outcome> {
         let (started_at, client) = (Instant::now(), self.create_client()?);
         if options.idempotency_key.is_none()
@@ -104,7 +105,8 @@ impl RequestArguments {
             && transaction.validate().is_ok()
         {
             let key = client.generate_key_with(scope, options.timeout).await;
-            options.idempotency_key = Some(key.map_err(|error| self.report_failure(error, None))?);
+            let key = key.map_err(|error| self.report_failure(error, None))?;
+            options.idempotency_key = Some(key.with_retention(retention));
         }
         let key = options.idempotency_key.as_ref().filter(|_| transaction.can_write());
         let outcome = if key.is_some() {

@@ -49,7 +49,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         timeout: request.get_timeout(),
         idempotency_key: arguments.idempotency_key.clone().map(Into::into),
     };
-    let outcome = request.run_transaction(&transaction, options, "").await?;
+    let outcome = request.run_transaction(&transaction, options, "", None).await?;
     if request.json { Ok(()) } else { print_commit(&outcome) }
 }
 

@@ -1,6 +1,7 @@
 //! `stampede transact`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::Args;
 use stampede_client::{Consistency, Error, OperationResult};
@@ -38,11 +39,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         body.consistency = consistency.or(body.consistency);
         body.timeout_ms = request.timeout_ms.or(body.timeout_ms);
         let (options, scope) = (body.build_options()?, body.key_scope.take().unwrap_or_default());
-        Ok((body.into_transaction()?, options, scope))
+        let retention = body.key_retention_ms.map(Duration::from_millis);
+        Ok((body.into_transaction()?, options, scope, retention))
     };
-    let (transaction, options, scope) =
+    let (transaction, options, scope, retention) =
         parse_request().map_err(|error| request.report_failure(error, None))?;
-    let outcome = request.run_transaction(&transaction, options, &scope).await?;
+    let outcome = request.run_transaction(&transaction, options, &scope, retention).await?;
     if request.json { Ok(()) } else { print_commit(&outcome) }
 }
 

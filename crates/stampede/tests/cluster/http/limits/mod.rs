@@ -59,6 +59,17 @@ async fn send_without_reading(address: &str, body: &str) -> std::io::Result<TcpS
 }
 
 #[tokio::test]
+async fn headers_above_their_limit_get_status_431() {
+    let cluster = TestCluster::start().await;
+    let http = HttpClient::connect(&cluster, 0).await;
+    for (byte_count, expected) in [(65_000, 200), (65_536, 431), (70_000, 431)] {
+        let http = http.with_header("x-padding", "x".repeat(byte_count));
+        let response = http.exchange("GET", "/openapi.json", String::new()).await;
+        assert_eq!(response.status(), expected, "{byte_count} bytes");
+    }
+}
+
+#[tokio::test]
 async fn idle_connections_to_both_ports_leave_descriptors_for_other_work() {
     let (cluster, _directory) = start_small_cluster(&[]).await;
     let server = &cluster.get_servers()[0];
