@@ -1,6 +1,7 @@
 """What every client must do. Each test runs a scenario of drivers/ in each language."""
 
 import contextlib
+import itertools
 import json
 import math
 import signal
@@ -224,8 +225,9 @@ def test_error_of_a_cancelled_function_leaves_the_key_open(run_scenario, client,
 
 
 @pytest.mark.parametrize("language", ["python", "node"])
-def test_generator_function_is_rejected_and_leaves_the_key_open(run_scenario, client, table):
-    assert run_scenario("pass_generator") == ["type_error", "ok"]
+@pytest.mark.parametrize("kind", ["function", "expression", "map"])
+def test_generator_function_is_rejected_and_leaves_the_key_open(run_scenario, client, table, kind):
+    assert run_scenario("pass_generator", kind) == ["type_error", "ok"]
     assert client.get(table, "account") == DEBITED
 
 
@@ -291,6 +293,18 @@ def test_commit_whose_results_exceed_the_heap_reports_its_id(run_scenario, clien
 def test_function_that_outlasts_its_timeout_commits_nothing(run_scenario, client, table):
     assert run_scenario("outlast_timeout") == ["retryable"]
     assert client.get(table, "account") is None
+
+
+@pytest.mark.parametrize(
+    ("language", "cause"),
+    [
+        ("node", "signal"),
+        *itertools.product(["python", "node", "java"], ["timeout", "until_settled"]),
+    ],
+)
+def test_call_ends_while_its_function_waits(run_scenario, client, table, cause):
+    assert run_scenario("wait_in_function", cause) == ["retryable", "ok"]
+    assert client.get(table, "account") == DEBITED
 
 
 @pytest.fixture

@@ -97,6 +97,7 @@ public final class Driver {
               Map.entry("fail_function", Driver::failFunction),
               Map.entry("ignore_invalid_write", Driver::ignoreInvalidWrite),
               Map.entry("cancel_write", Driver::cancelWrite),
+              Map.entry("wait_in_function", Driver::waitInFunction),
               Map.entry("overwrite_drafts", Driver::overwriteDrafts),
               Map.entry("read_stale_reference", Driver::readStaleReference),
               Map.entry("read_under_lock", Driver::readUnderLock),
@@ -418,6 +419,15 @@ public final class Driver {
     printOutcome(client.transact(
         transaction -> DONE.thenComposeAsync(ignored -> bufferDebit(transaction), delayed),
         CallOptions.DEFAULT.withTimeout(Duration.ofMillis(200))));
+  }
+
+  private void waitInFunction() {
+    CallOptions options = CallOptions.DEFAULT.withIdempotencyKey(client.generateKey("").join());
+    boolean untilSettled = argument.equals("until_settled");
+    printOutcome(client.transact(
+        transaction -> bufferDebit(transaction).thenCompose(ignored -> new CompletableFuture<>()),
+        options.withTimeout(Duration.ofMillis(200)).withUntilSettled(untilSettled)));
+    printOutcome(client.transact(this::bufferDebit, options));
   }
 
   private CompletableFuture<Void> runPayment(InteractiveTransaction transaction) {

@@ -288,8 +288,19 @@ const scenarios: Record<string, () => Promise<void>> = {
     function* runAttempt(transaction: InteractiveTransaction) {
       yield debitAccount(transaction);
     }
+    const functions: Record<string, (transaction: InteractiveTransaction) => unknown> = {
+      function: runAttempt,
+      expression: async (transaction) => runAttempt(transaction),
+      // Like the result of `Iterator.prototype.map`, this is no generator.
+      map: (transaction) => ({
+        next: () => ({ value: debitAccount(transaction) }),
+        [Symbol.iterator]() {
+          return this;
+        },
+      }),
+    };
     const idempotencyKey = await client.generateKey();
-    await printOutcome(client.transact(runAttempt, { idempotencyKey }));
+    await printOutcome(client.transact(functions[argument], { idempotencyKey }));
     await printOutcome(client.transact(bufferDebit, { idempotencyKey }));
   },
 
@@ -371,6 +382,19 @@ const scenarios: Record<string, () => Promise<void>> = {
       debitAccount(transaction);
     };
     await printOutcome(client.transact(runAttempt, { timeoutMs: 200 }));
+  },
+
+  async wait_in_function() {
+    const runAttempt = async (transaction: InteractiveTransaction) => {
+      debitAccount(transaction);
+      await new Promise(() => undefined);
+    };
+    const idempotencyKey = await client.generateKey();
+    const options =
+      argument === "signal" ? { signal: AbortSignal.timeout(200) } : { timeoutMs: 200 };
+    const untilSettled = argument === "until_settled";
+    await printOutcome(client.transact(runAttempt, { idempotencyKey, untilSettled, ...options }));
+    await printOutcome(client.transact(bufferDebit, { idempotencyKey }));
   },
 
   async pay_until_settled() {

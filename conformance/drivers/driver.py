@@ -295,7 +295,9 @@ async def overwrite_drafts() -> None:
         add_draft(draft := Transaction())
         async with asyncio.TaskGroup() as group:
             is_one_shot = argument == "one_shot"
-            group.create_task(client.execute(draft) if is_one_shot else client.transact(run_attempt))
+            group.create_task(
+                client.execute(draft) if is_one_shot else client.transact(run_attempt)
+            )
 
     await open_connections()
     for index in range(200):
@@ -308,14 +310,20 @@ async def overwrite_drafts() -> None:
 
 
 async def pass_generator() -> None:
-    """Pass a function whose call does not run its body, and resend under the same key."""
+    """Pass a function that defers its write as ARGUMENT names, and resend under the same key."""
 
     async def run_attempt(transaction: AsyncInteractiveTransaction) -> AsyncIterator[None]:
         debit_account(transaction)
         yield
 
+    async def return_iterator(transaction: AsyncInteractiveTransaction) -> object:
+        if argument == "expression":
+            return (transaction.delete(table, key) for key in ["account"])
+        return map(debit_account, [transaction])
+
     key = await client.generate_key()
-    await print_outcome(client.transact(run_attempt, idempotency_key=key))  # type: ignore[arg-type]
+    logic = run_attempt if argument == "function" else return_iterator
+    await print_outcome(client.transact(logic, idempotency_key=key))  # type: ignore[arg-type]
     await print_outcome(client.transact(buffer_debit, idempotency_key=key))
 
 
@@ -373,6 +381,20 @@ async def outlast_timeout() -> None:
         debit_account(transaction)
 
     await print_outcome(client.transact(run_attempt, timeout=0.2))
+
+
+async def wait_in_function() -> None:
+    """Wait forever in a call that ends in the way that ARGUMENT names, and resend under its key."""
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        debit_account(transaction)
+        await asyncio.Event().wait()
+
+    key, until_settled = await client.generate_key(), argument == "until_settled"
+    await print_outcome(
+        client.transact(run_attempt, idempotency_key=key, timeout=0.2, until_settled=until_settled)
+    )
+    await print_outcome(client.transact(buffer_debit, idempotency_key=key))
 
 
 async def pay_until_settled() -> None:

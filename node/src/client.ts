@@ -1,7 +1,5 @@
 /** The client and its interactive transactions. */
 
-import { types } from "node:util";
-
 import {
   type IdempotencyKey,
   type JsonFailure,
@@ -32,7 +30,8 @@ import {
   decodeResult,
   decodeTableRow,
 } from "./results.js";
-import { type Header, Session } from "./session.js";
+import { type Header, MAX_TIMER_DELAY_MS, Session } from "./session.js";
+import { addAbortListener } from "./signals.js";
 import type { Key, Row } from "./values.js";
 
 export interface ClientOptions {
@@ -108,6 +107,7 @@ interface JsonCommit {
 interface JsonStep {
   commit?: JsonCommit;
   attempt_count?: number;
+  function_timeout_ms?: number;
 }
 
 interface JsonStatus {
@@ -176,11 +176,41 @@ function describeError(error: unknown): string {
   }
 }
 
-/** The body of a generator function has not run when that returns, so its writes would be missing. */
+/** The body of a generator or of another lazy iterator has not run yet, so its writes would be missing. */
 function rejectGenerator(attempt: InteractiveTransaction, value: unknown): void {
-  if (!types.isGeneratorObject(value)) return;
+  const object = Object(value);
+  const isIterable = Symbol.iterator in object || Symbol.asyncIterator in object;
+  if (!isIterable || typeof object.next !== "function") return;
   attempt.keepKeyOpen();
-  throw new TypeError("logic returned a generator: pass a function or an async function");
+  throw new TypeError("logic returned a generator or another iterator: return an array");
+}
+
+/** Returns the value of `logicResult`, unless `signal` is aborted or `timeoutMs` passes first. */
+async function waitForLogic<T>(
+  logicResult: T | Promise<T>,
+  timeoutMs: number,
+  signal?: AbortSignal,
+): Promise<T> {
+  let timer: NodeJS.Timeout | undefined;
+  let removeListener: (() => void) | undefined;
+  try {
+    return await new Promise<T>((resolve, reject) => {
+      const startTimer = (delayMs: number) => {
+        clearTimeout(timer);
+        timer = setTimeout(() => {
+          const error = new RetryableError("timeout", "the call ended while its function ran");
+          reject(signal?.aborted ? Object.assign(error, { cause: signal.reason }) : error);
+        }, delayMs);
+      };
+      Promise.resolve(logicResult).then(resolve, reject);
+      if (timeoutMs <= MAX_TIMER_DELAY_MS) startTimer(timeoutMs);
+      // A function that reacts to the signal at once still reports its own error.
+      if (signal) removeListener = addAbortListener(signal, () => startTimer(0));
+    });
+  } finally {
+    clearTimeout(timer);
+    removeListener?.();
+  }
 }
 
 /**
@@ -343,7 +373,7 @@ export class Client {
    *
    * `logic` runs again whenever a row that it read has changed, so it should have no other side effects. Its
    * error propagates only if its reads were consistent. The value is undefined if an earlier request
-   * committed under the idempotency key.
+   * committed under the idempotency key. The signal or the timeout ends the call even while `logic` waits.
    */
   transact<T>(
     logic: (transaction: InteractiveTransaction) => T | Promise<T>,
@@ -370,7 +400,7 @@ export class Client {
         if (!step.attempt_count) throw logicError;
         const attempt = new InteractiveTransaction(this.#session, id, step.attempt_count, signal);
         try {
-          value = await logic(attempt);
+          value = await waitForLogic(logic(attempt), step.function_timeout_ms ?? Infinity, signal);
           rejectGenerator(attempt, value);
           rejectAbortedSignal(signal);
           header = { method: "commit", parent_id: id };

@@ -3,6 +3,7 @@
 import { createRequire } from "node:module";
 
 import { type JsonFailure, decodeFailure } from "./errors.js";
+import { addAbortListener } from "./signals.js";
 
 interface NativeSession {
   submitRequest(id: number, message: string): string | null;
@@ -17,7 +18,7 @@ const native: {
   ) => NativeSession;
 } = createRequire(__filename)("./stampede.node");
 
-const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+export const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
 function parseResponse(text: string): { conflicting_ids?: number[] } {
   const response: { failure?: JsonFailure; conflicting_ids?: number[] } = JSON.parse(text);
@@ -34,7 +35,6 @@ export interface Header {
 export class Session {
   readonly #native: NativeSession;
   readonly #resolvers = new Map<number, (response: string) => void>();
-  readonly #idsBySignal = new WeakMap<AbortSignal, Set<number>>();
   readonly #signalsById = new Map<number, AbortSignal>();
   /** Keeps the event loop alive while requests run. */
   #timer?: NodeJS.Timeout;
@@ -77,23 +77,24 @@ export class Session {
     id = this.allocateId(),
   ): Promise<T> {
     // An invalid signal must throw before the request is sent.
-    const signalIds = signal && this.#watchSignal(signal);
-    const headerJson = JSON.stringify(signal ? { ...header, is_cancellable: true } : header);
-    const immediateText = this.#native.submitRequest(id, `${headerJson}\n${body}`);
-    const immediateResponse = immediateText === null ? undefined : parseResponse(immediateText);
-    if (immediateResponse && !immediateResponse.conflicting_ids) return immediateResponse as T;
-    if (this.#resolvers.size === 0) this.#timer = setInterval(() => undefined, MAX_TIMER_DELAY_MS);
-    if (signal?.aborted) this.cancelRequest(id);
-    if (immediateResponse?.conflicting_ids) this.#startWrite(id, immediateResponse.conflicting_ids);
-    signalIds?.add(id);
-    if (signal) this.#signalsById.set(id, signal);
+    const removeListener = signal && addAbortListener(signal, () => this.cancelRequest(id));
     try {
+      const headerJson = JSON.stringify(signal ? { ...header, is_cancellable: true } : header);
+      const immediateText = this.#native.submitRequest(id, `${headerJson}\n${body}`);
+      const immediate = immediateText === null ? undefined : parseResponse(immediateText);
+      if (immediate && !immediate.conflicting_ids) return immediate as T;
+      if (this.#resolvers.size === 0) {
+        this.#timer = setInterval(() => undefined, MAX_TIMER_DELAY_MS);
+      }
+      if (signal) this.#signalsById.set(id, signal);
+      if (signal?.aborted) this.cancelRequest(id);
+      if (immediate?.conflicting_ids) this.#startWrite(id, immediate.conflicting_ids);
       return parseResponse(await new Promise((resolve) => this.#resolvers.set(id, resolve))) as T;
     } catch (error) {
       if (signal?.aborted) (error as Error).cause = signal.reason;
       throw error;
     } finally {
-      signalIds?.delete(id);
+      removeListener?.();
       this.#signalsById.delete(id);
     }
   }
@@ -118,18 +119,6 @@ export class Session {
       if (this.#signalsById.get(conflictingId)?.aborted) this.cancelRequest(conflictingId);
     }
     this.#native.submitRequest(0, `{"method":"start","parent_id":${id}}`);
-  }
-
-  /** Returns the requests that `signal` cancels. They share a listener, because Node warns of more than ten. */
-  #watchSignal(signal: AbortSignal): Set<number> {
-    const knownIds = this.#idsBySignal.get(signal);
-    if (knownIds) return knownIds;
-    const ids = new Set<number>();
-    signal.addEventListener("abort", () => ids.forEach((id) => this.cancelRequest(id)), {
-      once: true,
-    });
-    this.#idsBySignal.set(signal, ids);
-    return ids;
   }
 
   #handleResponse(id: number, response: string): void {

@@ -251,6 +251,9 @@ pub struct Handle {
     writes: Py<Operations>,
     #[pyo3(get)]
     attempt_count: u32,
+    /// In seconds from the start of the attempt.
+    #[pyo3(get)]
+    function_timeout: f64,
     /// `None` once the attempt has ended. No Python code runs under this lock.
     attempt: Mutex<Option<Box<Attempt>>>,
     /// The rows of the writes that the attempt has received.
@@ -319,6 +322,7 @@ impl Handle {
             runtime,
             writes,
             attempt_count,
+            function_timeout: attempt.get_function_timeout().as_secs_f64(),
             attempt: Some(attempt).into(),
             row_writes: Mutex::default(),
         })

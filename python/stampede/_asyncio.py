@@ -9,6 +9,7 @@ from typing import Any, Literal, Self, TypeVar, Unpack, cast, overload
 
 from stampede import _native
 from stampede._base import BaseClient, BaseInteractiveTransaction
+from stampede._errors import RetryableError
 from stampede._operations import (
     Condition,
     Consistency,
@@ -98,6 +99,18 @@ async def _run_request(request: "_native.Request[T]") -> T:
     finally:
         dispatcher.futures.pop(request_id, None)
         dispatcher.running_writes.remove_request(request_id)
+
+
+async def _wait_for_logic(logic_result: Awaitable[T], timeout_s: float) -> T:
+    """Cancel the function of an attempt if it is still waiting after `timeout_s`."""
+    timeout = asyncio.timeout(timeout_s)
+    try:
+        async with timeout:
+            return await logic_result
+    except TimeoutError as error:
+        if not timeout.expired():
+            raise
+        raise RetryableError("timeout", "the call ended while its function ran") from error
 
 
 class AsyncPreparedTransaction:
@@ -274,14 +287,17 @@ class AsyncClient(BaseClient):
         timeout: float | None = None,
         until_settled: bool = False,
     ) -> T | None:
-        """Run `logic` as an interactive transaction: see `Client.transact`."""
+        """Run `logic` as an interactive transaction: see `Client.transact`.
+
+        If `logic` is still waiting after the timeout, it is cancelled.
+        """
         start = self._client.begin(_native.Options(idempotency_key, timeout, until_settled))
         handle = start if isinstance(start, _native.Handle) else await _run_request(start)
         while True:
             attempt, value = AsyncInteractiveTransaction(handle), None
             try:
                 attempt._reject_deferred_body(awaitable := logic(attempt))
-                value = await awaitable
+                value = await _wait_for_logic(awaitable, handle.function_timeout)
                 attempt._reject_deferred_body(value)
                 if inspect.iscoroutine(value):
                     attempt.keep_key_open()

@@ -2,10 +2,9 @@
 
 import errno
 import functools
-import inspect
 import os
 import socket
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -152,10 +151,12 @@ class BaseInteractiveTransaction(WriteBuffer):
 
     def _reject_deferred_body(self, value: object) -> None:
         """Raise if the function returned `value` in place of running its body and its writes."""
-        is_generator = inspect.isgenerator(value) and value.gi_code.co_name != "<genexpr>"
-        if is_generator or inspect.isasyncgen(value):
+        if isinstance(value, Iterator | AsyncIterator):
             self.keep_key_open()
-            raise TypeError("logic returned a generator, whose body has not run: remove its yield")
+            raise TypeError(
+                f"logic returned a {type(value).__name__}, whose body has not run: "
+                "return a list instead of a generator or another iterator"
+            )
 
     def _abort_attempt(self, error: Exception) -> "_native.Request[Commit | _native.Handle | None]":
         is_transient = self._keeps_key_open or _wraps_transient_error(error)

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | `connect` | | `{}` |
 //! | `execute` | A transaction | `{"commit": ...}` |
-//! | `begin` | | `{"attempt_count": N, "timeout_ms": N}` |
+//! | `begin` | | `{"attempt_count": N, "timeout_ms": N, "function_timeout_ms": N}` |
 //! | `cancel` | | `{}`, always at once. The request `parent_id`, or the call of that attempt, ends as at its timeout |
 //! | `start` | | `{}`, always at once. The write `parent_id` may be sent |
 //! | `write` | One operation | `{}`, always at once |

@@ -258,6 +258,7 @@ fn convert_step(step: CallStep) -> Outcome {
             Response::Attempt {
                 count: attempt.get_attempt_count(),
                 timeout: attempt.get_remaining_time(),
+                function_timeout: attempt.get_function_timeout(),
             },
             Some(Resource::Attempt { attempt, row_writes: Vec::new(), _session: None }),
         ),

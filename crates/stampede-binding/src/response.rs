@@ -57,10 +57,11 @@ pub(crate) enum Response {
     /// Not a result: the request waits for `start`.
     ConflictingIds(Vec<RequestId>),
     Commit(Commit, Vec<OperationResult>),
-    /// The number of a new attempt, and the time within which it must commit.
+    /// The number of a new attempt, the time within which it must commit, and how long to wait for its function.
     Attempt {
         count: u32,
         timeout: Duration,
+        function_timeout: Duration,
     },
     Results(Vec<OperationResult>),
     Rows(TablePage),
@@ -93,6 +94,7 @@ enum JsonResponse<'a> {
     Attempt {
         attempt_count: u32,
         timeout_ms: u32,
+        function_timeout_ms: u32,
     },
 }
 
@@ -108,9 +110,10 @@ impl Response {
                 attempt_count: commit.attempt_count,
                 transaction_id: commit.transaction_id.map(|id| id.to_string()),
             },
-            Self::Attempt { count, timeout } => JsonResponse::Attempt {
+            Self::Attempt { count, timeout, function_timeout } => JsonResponse::Attempt {
                 attempt_count: *count,
                 timeout_ms: timeout.as_millis().try_into().unwrap_or(u32::MAX),
+                function_timeout_ms: function_timeout.as_millis().try_into().unwrap_or(u32::MAX),
             },
             Self::Results(results) => {
                 JsonResponse::Results(results.iter().map(Into::into).collect())

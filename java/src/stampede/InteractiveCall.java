@@ -57,7 +57,8 @@ final class InteractiveCall<T> {
       } else if (step.containsKey("attempt_count")) {
         int attemptCount = ((Long) step.get("attempt_count")).intValue();
         var attempt = new InteractiveTransaction(session, stepId, attemptCount);
-        scheduleAttempt(attempt, (Long) step.get("timeout_ms"));
+        var end = createEnd(attempt, (Long) step.get("function_timeout_ms"));
+        scheduleAttempt(attempt, end, (Long) step.get("timeout_ms"));
       } else {
         result.deliverFailure(error);
       }
@@ -65,12 +66,23 @@ final class InteractiveCall<T> {
     }).exceptionally(this::abandonCall);
   }
 
+  /** Returns a future that takes the first action that ends {@code attempt}, and runs it. */
+  private CompletableFuture<Runnable> createEnd(InteractiveTransaction attempt, long timeoutMs) {
+    var end = new CompletableFuture<Runnable>();
+    end.thenAccept(Runnable::run).exceptionally(this::abandonCall);
+    Runnable reportTimeout = () -> endAttempt(
+        attempt, null, new RetryableException("timeout", "the call ended while its function ran"));
+    return end.completeOnTimeout(reportTimeout, timeoutMs, TimeUnit.MILLISECONDS);
+  }
+
   /** Runs the function on the executor, unless that refuses it or takes over {@code timeoutMs}. */
-  private void scheduleAttempt(InteractiveTransaction attempt, long timeoutMs) {
+  private void scheduleAttempt(
+      InteractiveTransaction attempt, CompletableFuture<Runnable> end, long timeoutMs) {
     var start = new CompletableFuture<Void>();
     start.exceptionally(error -> {
       attempt.keepKeyOpen();
-      return endAttempt(attempt, null, createStartFailure(error));
+      end.complete(() -> endAttempt(attempt, null, createStartFailure(error)));
+      return null;
     }).exceptionally(this::abandonCall);
     if (executor != ElasticExecutor.INSTANCE) {
       start.orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
@@ -78,7 +90,7 @@ final class InteractiveCall<T> {
     try {
       executor.execute(() -> {
         if (start.complete(null)) {
-          runAttempt(attempt);
+          runAttempt(attempt, end);
         }
       });
     } catch (RuntimeException | OutOfMemoryError error) {
@@ -98,7 +110,7 @@ final class InteractiveCall<T> {
     return failure.initCause(cause);
   }
 
-  private void runAttempt(InteractiveTransaction attempt) {
+  private void runAttempt(InteractiveTransaction attempt, CompletableFuture<Runnable> end) {
     CompletionStage<T> stage;
     try {
       stage = Objects.requireNonNull(logic.apply(attempt), "the function returned null");
@@ -110,13 +122,13 @@ final class InteractiveCall<T> {
       while (error instanceof CompletionException && error.getCause() != null) {
         error = error.getCause();
       }
-      return endAttempt(attempt, value, error);
+      Throwable cause = error;
+      return end.complete(() -> endAttempt(attempt, value, cause));
     }).exceptionally(this::abandonCall);
   }
 
-  private Void endAttempt(InteractiveTransaction attempt, T value, Throwable error) {
+  private void endAttempt(InteractiveTransaction attempt, T value, Throwable error) {
     sendStep(attempt.encodeEnd(error), value, error);
-    return null;
   }
 
   /** Ends the call after an error of the client itself, such as an {@link OutOfMemoryError}. */

@@ -13,6 +13,9 @@ use crate::machine::create_cancellation_error;
 use crate::options::TransactionOptions;
 use crate::outcome::{Commit, Failure, StatusQuery};
 
+/// How long a function may outlast its call's timeout, so that it can report the error of a read that ends then.
+const FUNCTION_GRACE_PERIOD: Duration = Duration::from_millis(100);
+
 /// A transaction across all of its requests. Its timeout counts from [`Client::start_call`].
 #[derive(Debug)]
 pub struct Call {
@@ -221,6 +224,14 @@ impl Attempt {
     pub fn get_remaining_time(&self) -> Duration {
         let elapsed = self.call.client.get_runtime().measure_elapsed(self.call.started_at);
         self.call.get_request_timeout().saturating_sub(elapsed)
+    }
+
+    /// Returns how long a binding waits for the function before it aborts the attempt with a transient error.
+    pub fn get_function_timeout(&self) -> Duration {
+        let policy = self.call.policy.as_deref();
+        let remaining_time =
+            policy.map_or_else(|| self.get_remaining_time(), ResendPolicy::get_remaining_time);
+        remaining_time.saturating_add(FUNCTION_GRACE_PERIOD)
     }
 
     /// Returns the failure that must replace `cause` if the call ends here, because an earlier request may

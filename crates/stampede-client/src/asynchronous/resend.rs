@@ -163,7 +163,7 @@ impl ResendPolicy {
             self.total_timeout.min(deadline.saturating_duration_since(self.started_at));
     }
 
-    fn get_remaining_time(&self) -> Duration {
+    pub(super) fn get_remaining_time(&self) -> Duration {
         self.total_timeout.saturating_sub(self.runtime.measure_elapsed(self.started_at))
     }
 }
