@@ -353,7 +353,7 @@ impl FeedCursor {
     /// Moves the cursor over `record`, the next one of its table.
     fn skip_record(&mut self, record: &QueueRecord) {
         self.advance_to(record.point);
-        self.index.iter_mut().for_each(|index| index.remove_record(record));
+        self.index.take_if(|index| !index.remove_record(record));
     }
 
     /// Iterates over the records after the cursor, for each of its tables.

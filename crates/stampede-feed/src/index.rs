@@ -1,7 +1,10 @@
 //! Sorts a feed's backlog by position, and computes the row after each change (R26).
 //!
 //! The queues are in the order of application, in which an addition can pass one with a lower timestamp.
-//! The index is derived state, which a primary builds when the feed is read.
+//! The index is derived state, which a primary builds when the feed is read. It holds only the start of a long
+//! backlog: see [`window`].
+
+mod window;
 
 use itertools::Itertools;
 use slab::Slab;
@@ -14,6 +17,8 @@ use stampede_protocol::mutation::Space;
 use stampede_state::{PartitionState, Term};
 use stampede_store::{Key, PrefetchPath};
 
+pub(super) use self::window::compute_window_bytes;
+use self::window::{MAX_SCANNED_COUNT, RowTail, WORK_BYTES_PER_SCANNED_CHANGE, Window};
 use crate::page::PageChange;
 use crate::queue::{PREFETCHED_COUNT, StepLimit, prefetch_records};
 use crate::record::{QueuePoint, QueueRecord, StoredChange};
@@ -24,8 +29,8 @@ pub(super) const WORK_BYTES_PER_CHANGE: usize = 128;
 /// The additions that one request undoes. It exceeds the changes of a short backlog.
 const MAX_UNDONE_COUNT: usize = 64 << 10;
 
-/// Where a [`StoredChange`] is.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Where a [`StoredChange`] is. Those of one queue sort in the order of application.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Location {
     sequence: u64,
     offset: u32,
@@ -58,6 +63,17 @@ fn find_rank<T>(changes: &[(ChangePosition, T)], position: ChangePosition) -> us
 /// The sum of the additions to each field.
 type Deltas = SmallVec<[(SmallVec<[u8; 16]>, i64); 2]>;
 
+fn add_delta(deltas: &mut Deltas, field: &[u8], delta: i64) {
+    match deltas.iter_mut().find(|(other, _)| **other == *field) {
+        Some((_, sum)) => *sum = sum.wrapping_add(delta),
+        None => deltas.push((field.into(), delta)),
+    }
+}
+
+fn add_terms(deltas: &mut Deltas, terms: &[u8]) {
+    Term::iterate(terms).for_each(|term| add_delta(deltas, term.field, term.delta));
+}
+
 /// The additions to one row above `start`, and up to `end`.
 struct PartialSum {
     start: ChangePosition,
@@ -73,7 +89,9 @@ struct RowChanges {
     group_length: usize,
     hash: KeyHash,
     sorted: SmallQueue<(ChangePosition, Location)>,
+    /// The first applied changes, at least as many as `sorted` has, and all of those.
     applied: SmallQueue<Location>,
+    tail: Option<Box<RowTail>>,
     /// The row after the change at this position. No removed change has a higher one.
     cached_row: Option<(ChangePosition, Vec<u8>)>,
     /// How far [`Self::undo_additions`] got, if it is unfinished.
@@ -110,12 +128,7 @@ impl RowChanges {
                 return false;
             }
             let is_addition = location.inspect_change(state, |change| {
-                for Term { field, delta, .. } in Term::iterate(change.terms.unwrap_or_default()) {
-                    match deltas.iter_mut().find(|(other, _)| **other == *field) {
-                        Some((_, sum)) => *sum = sum.wrapping_add(delta),
-                        None => deltas.push((field.into(), delta)),
-                    }
-                }
+                add_terms(&mut deltas, change.terms.unwrap_or_default());
                 has_row = copy_row(change.previous_row);
                 change.terms.is_some()
             });
@@ -126,7 +139,15 @@ impl RowChanges {
             *remaining_count -= 1;
         }
         // At the end of the run, both orders have the same row.
-        let last_applied = self.applied[last_rank];
+        let mut last_applied = self.applied[last_rank];
+        if let Some(tail) = self.tail.as_ref().filter(|_| last_rank + 1 == self.sorted.len()) {
+            tail.deltas.iter().for_each(|(field, delta)| add_delta(&mut deltas, field, *delta));
+            let locations = self.applied.last().into_iter().chain(&tail.last_addition);
+            last_applied = locations.copied().fold(last_applied, Location::max);
+            has_row = (tail.replacement).is_some_and(|location| {
+                location.inspect_change(state, |change| copy_row(change.previous_row))
+            });
+        }
         if !has_row && !last_applied.inspect_change(state, |change| copy_row(change.row)) {
             let record = state.get_store(Space::Rows).get(self.get_key());
             copy_row(Some(record.map_or(&[], |record| decode_stored_row(record.value).row)));
@@ -138,7 +159,7 @@ impl RowChanges {
 
 /// The indexed changes of one table.
 struct TableChanges {
-    /// The last indexed record.
+    /// The last record that is indexed, or omitted from the window.
     end: QueuePoint,
     /// The position of each change, and the key of its row in [`ChangeIndex::rows`]. A queue is almost in this
     /// order, so changes enter near the end and leave near the start.
@@ -164,6 +185,10 @@ pub(super) struct ChangeIndex {
     tables: SmallVec<[TableChanges; 1]>,
     rows: Slab<RowChanges>,
     row_keys: HashIndex<u32>,
+    /// It is `None` while the index omits no change.
+    window: Option<Window>,
+    /// The omitted changes that have been scanned since [`Self::extend_index`] was last called.
+    scanned_count: usize,
     /// The work that the budget of the turn has yet to be charged.
     pub work_bytes: usize,
 }
@@ -173,45 +198,105 @@ impl ChangeIndex {
         let (rows, row_keys) = Default::default();
         let tables =
             points.into_iter().map(|end| TableChanges { end, sorted: SmallQueue::default() });
-        Self { tables: tables.collect(), rows, row_keys, work_bytes: 0 }
+        Self {
+            tables: tables.collect(),
+            rows,
+            row_keys,
+            window: None,
+            scanned_count: 0,
+            work_bytes: 0,
+        }
     }
 
-    /// Indexes records up to `queue_ends`, within `limit`. Returns whether none is left.
+    /// Indexes records up to `queue_ends`, within `limit`. Returns whether none is left. Once it holds
+    /// `window_bytes` after the cursor's `points`, it omits all changes with higher positions.
     pub fn extend_index(
         &mut self,
         state: &PartitionState,
+        points: &[QueuePoint],
         queue_ends: &[QueuePoint],
+        window_bytes: u64,
         mut limit: StepLimit,
     ) -> bool {
-        for (table_index, &end) in queue_ends.iter().enumerate() {
-            let start = self.tables[table_index].end;
+        let starts = SmallVec::<[_; 1]>::from_iter(self.tables.iter().map(|table| table.end));
+        let iterate_records = |(table_index, (&start, &end))| {
             prefetch_records(state, start, end);
-            for (count, record) in (1..).zip(QueueRecord::iterate_between(state, start, end)) {
+            QueueRecord::iterate_between(state, start, end).map(move |record| (table_index, record))
+        };
+        let records = (starts.iter().zip(queue_ends).enumerate().map(iterate_records))
+            .kmerge_by(|(_, first), (_, second)| first.position < second.position);
+        let mut has_budget = true;
+        self.scanned_count = 0;
+        for (table_index, record) in records {
+            if !has_budget {
+                return false;
+            }
+            if self.window.is_none() {
+                self.window = self.close_window(points, window_bytes, &record);
+            }
+            if let Some(window) = &mut self.window
+                && record.position > window.max_position
+            {
+                let [lowest, highest] = window.omitted_positions;
+                window.omitted_positions =
+                    [lowest.min(record.position), highest.max(record.get_last_position())];
+                self.work_bytes += WORK_BYTES_PER_SCANNED_CHANGE;
+                self.scanned_count += 1;
+                has_budget = self.scanned_count < MAX_SCANNED_COUNT;
+            } else {
+                self.window.iter_mut().for_each(Window::reset_tails);
                 let previous_work_bytes = self.work_bytes;
                 for (position, offset, key) in record.iterate_keys() {
                     let location = Location { sequence: record.point.sequence, offset };
                     self.insert_change(state, table_index, key, position, location);
                 }
-                self.tables[table_index].end = record.point;
-                let work_bytes = (self.work_bytes - previous_work_bytes) as u64;
-                if !limit.charge_record(work_bytes)
-                    && self.tables.iter().map(|table| &table.end).ne(queue_ends)
-                {
-                    return false;
-                }
-                if count % PREFETCHED_COUNT == 0 {
-                    prefetch_records(state, record.point, end);
-                }
+                has_budget = limit.charge_record((self.work_bytes - previous_work_bytes) as u64);
+            }
+            self.tables[table_index].end = record.point;
+            if (record.point.sequence - starts[table_index].sequence)
+                .is_multiple_of(PREFETCHED_COUNT as u64)
+            {
+                prefetch_records(state, record.point, queue_ends[table_index]);
             }
         }
         true
     }
 
-    /// Removes the changes of `record`, the first of its table, if they are indexed.
-    pub fn remove_record(&mut self, record: &QueueRecord) {
+    /// Returns a window that omits `record`, if the index holds over `window_bytes` after `points`, and no change
+    /// above that record.
+    fn close_window(
+        &self,
+        points: &[QueuePoint],
+        window_bytes: u64,
+        record: &QueueRecord,
+    ) -> Option<Window> {
+        let tables = self.tables.iter().zip(points);
+        let sizes = tables.map(|(table, point)| table.end.offset.saturating_sub(point.offset));
+        (sizes.sum::<u64>() > window_bytes).then_some(())?;
+        let max_position = self.tables.iter().filter_map(|table| table.sorted.last()).max()?.0;
+        (record.position > max_position).then(|| Window {
+            byte_count: window_bytes,
+            max_position,
+            omitted_positions: [record.position; 2],
+            tail_ranges: self.tables.iter().map(|table| [table.end; 2]).collect(),
+            tail_generation: 0,
+        })
+    }
+
+    /// Removes the changes of `record`, the first of its table, if they are indexed. Returns false if the window
+    /// omits it, which voids the index.
+    pub fn remove_record(&mut self, record: &QueueRecord) -> bool {
         let queue_id = record.point.get_queue_id();
-        let table = self.tables.iter_mut().find(|table| table.end.get_queue_id() == queue_id);
-        let Some(table) = table else { return };
+        let index = self.tables.iter().position(|table| table.end.get_queue_id() == queue_id);
+        let Some(table_index) = index else { return true };
+        if let Some(window) = &mut self.window {
+            if record.position > window.max_position {
+                return false;
+            }
+            let range = &mut window.tail_ranges[table_index];
+            *range = range.map(|point| point.max(record.point));
+        }
+        let table = &mut self.tables[table_index];
         table.end = table.end.max(record.point);
         for number in record.position.to_number()..=record.get_last_position().to_number() {
             let position = ChangePosition::from_number(number);
@@ -232,12 +317,15 @@ impl ChangeIndex {
                 self.row_keys.remove_value(self.rows.remove(row_key as usize).hash, row_key);
             }
         }
+        true
     }
 
-    /// Returns whether at least half of the changes are at or below `position`.
+    /// Returns whether the index omits no change, and at least half of them are at or below `position`.
     pub fn is_mostly_below(&self, position: ChangePosition) -> bool {
         let above_counts = self.tables.iter().map(|table| table.get_changes_above(position).len());
-        2 * above_counts.sum::<usize>() <= self.tables.iter().map(|table| table.sorted.len()).sum()
+        self.window.is_none()
+            && 2 * above_counts.sum::<usize>()
+                <= self.tables.iter().map(|table| table.sorted.len()).sum()
     }
 
     /// Iterates over the positions above `start`.
@@ -255,6 +343,10 @@ impl ChangeIndex {
         end: ChangePosition,
         mut visitor: impl FnMut(ChangePosition, PageChange) -> bool,
     ) -> Option<ChangePosition> {
+        let first_position = self.iterate_positions(start).next().filter(|&first| first <= end)?;
+        if !self.extend_tails(state) {
+            return Some(first_position);
+        }
         let mut changes =
             merge_changes(&self.tables, start).take_while(|(position, _)| *position <= end);
         let (mut spare_buffer, mut previous_change) = (Vec::new(), None);
@@ -353,17 +445,27 @@ impl ChangeIndex {
         row.partial_sum.take_if(|sum| position < sum.end);
     }
 
-    /// Returns the key in `rows` of the row `key` of the queue `table_index`.
+    /// Returns the key in `rows` of the row `key` of the queue `table_index`, or else its hash.
     #[inline]
-    fn find_or_insert_row(&mut self, state: &PartitionState, table_index: usize, key: Key) -> u32 {
+    fn find_row(
+        &self,
+        state: &PartitionState,
+        table_index: usize,
+        key: Key,
+    ) -> Result<u32, KeyHash> {
         let hash_bytes = |bytes| state.get_store(Space::Rows).hash_group(bytes).to_bits();
         let hash = KeyHash::from_key((hash_bytes(key.group), hash_bytes(key.sort_key)));
         let is_match = |row: &RowChanges| row.table_index == table_index && row.get_key() == key;
-        let row_key = self.row_keys.find_value(hash, |other| is_match(&self.rows[other as usize]));
-        row_key.unwrap_or_else(|| {
+        self.row_keys.find_value(hash, |other| is_match(&self.rows[other as usize])).ok_or(hash)
+    }
+
+    /// Returns the key in `rows` of the row `key` of the queue `table_index`.
+    #[inline]
+    fn find_or_insert_row(&mut self, state: &PartitionState, table_index: usize, key: Key) -> u32 {
+        self.find_row(state, table_index, key).unwrap_or_else(|hash| {
             let (mut key_bytes, group_length) = (SmallVec::from_slice(key.group), key.group.len());
             key_bytes.extend_from_slice(key.sort_key);
-            let (sorted, applied, cached_row, partial_sum) = Default::default();
+            let (sorted, applied, tail, cached_row, partial_sum) = Default::default();
             let row = RowChanges {
                 table_index,
                 key_bytes,
@@ -371,6 +473,7 @@ impl ChangeIndex {
                 hash,
                 sorted,
                 applied,
+                tail,
                 cached_row,
                 partial_sum,
             };

@@ -13,7 +13,7 @@ use stampede_store::Key;
 
 use crate::context::FeedContext;
 use crate::cursor::{FeedCursor, compute_receipt_offset};
-use crate::index::{ChangeIndex, WORK_BYTES_PER_CHANGE};
+use crate::index::{ChangeIndex, WORK_BYTES_PER_CHANGE, compute_window_bytes};
 use crate::queue::{StepLimit, count_change_bytes};
 use crate::record::QueuePoint;
 use crate::select_data_loss_index;
@@ -85,6 +85,10 @@ impl PageChanges {
     }
 }
 
+fn compute_page_bytes(max_bytes: Option<u32>) -> usize {
+    max_bytes.map_or(PAGE_BYTES, |bytes| bytes.min(MAX_CHANGE_PAGE_BYTES) as usize)
+}
+
 /// A page that may leave once the partition admits no more writes at or below its resolved timestamp.
 pub struct ResolvedPage {
     /// The page without `changes` and `next_index`.
@@ -126,6 +130,9 @@ impl FeedCursor {
         let changes = if self.points[..] == *queue_ends {
             PageChanges::default()
         } else {
+            let (start, window_bytes) =
+                (self.acknowledged_position, self.compute_window_bytes(max_bytes));
+            self.index.take_if(|index| index.is_exhausted(start, end, window_bytes));
             self.read_short_backlog(context, queue_ends, end, max_bytes)
                 .unwrap_or_else(|| self.read_indexed_backlog(context, queue_ends, end, max_bytes))
         };
@@ -154,6 +161,10 @@ impl FeedCursor {
         ResolvedPage { header, changes: changes.bytes }
     }
 
+    fn compute_window_bytes(&self, max_bytes: Option<u32>) -> u64 {
+        compute_window_bytes(self.backlog_bytes, compute_page_bytes(max_bytes))
+    }
+
     /// Returns the changes up to `end`, unless the backlog is longer than about one page or has losses.
     fn read_short_backlog(
         &self,
@@ -162,8 +173,7 @@ impl FeedCursor {
         end: ChangePosition,
         max_bytes: Option<u32>,
     ) -> Option<PageChanges> {
-        let page_bytes =
-            max_bytes.map_or(PAGE_BYTES, |bytes| bytes.min(MAX_CHANGE_PAGE_BYTES) as usize);
+        let page_bytes = compute_page_bytes(max_bytes);
         let (state, start) = (context.primary.get_state(), self.acknowledged_position);
         if self.index.is_some()
             || self.backlog_bytes > 2 * page_bytes as u64
@@ -183,7 +193,9 @@ impl FeedCursor {
         );
         if cfg!(debug_assertions) {
             let mut index = ChangeIndex::new(self.points.clone());
-            while !index.extend_index(state, queue_ends, StepLimit::REQUEST) {}
+            while !index.extend_index(state, &self.points, queue_ends, u64::MAX, StepLimit::REQUEST)
+            {
+            }
             assert_eq!(changes, self.read_index(state, &mut index, end, max_bytes));
         }
         let work_bytes = backlog.get_change_count() * WORK_BYTES_PER_CHANGE;
@@ -203,15 +215,17 @@ impl FeedCursor {
     ) -> PageChanges {
         let mut index =
             self.index.take().unwrap_or_else(|| ChangeIndex::new(self.points.clone()).into());
+        let window_bytes = self.compute_window_bytes(max_bytes);
+        let state = context.primary.get_state();
         let is_indexed =
-            index.extend_index(context.primary.get_state(), queue_ends, StepLimit::REQUEST)
+            index.extend_index(state, &self.points, queue_ends, window_bytes, StepLimit::REQUEST)
                 && self.skip_dropped_changes(context, &index, end);
         let changes = if is_indexed {
             self.read_index(context.primary.get_state(), &mut index, end, max_bytes)
         } else {
             PageChanges {
                 next_change: Some(Default::default()),
-                has_unresolved_change: index.iterate_positions(end).next().is_some(),
+                has_unresolved_change: index.has_change_above(end),
                 ..PageChanges::default()
             }
         };
@@ -232,14 +246,15 @@ impl FeedCursor {
     ) -> PageChanges {
         let mut changes = PageChanges {
             bytes: Vec::with_capacity(self.backlog_bytes.min(PAGE_BYTES as u64) as usize),
-            has_unresolved_change: index.iterate_positions(end).next().is_some(),
+            has_unresolved_change: index.has_change_above(end),
             ..PageChanges::default()
         };
         let unfinished_position =
             index.visit_changes(state, self.acknowledged_position, end, |position, change| {
                 changes.add_change(position, change, max_bytes)
             });
-        changes.next_change = changes.next_change.or(unfinished_position.zip(Some(0)));
+        let next_position = unfinished_position.or(index.find_omitted_position(end));
+        changes.next_change = changes.next_change.or(next_position.zip(Some(0)));
         changes
     }
 

@@ -2,6 +2,7 @@
 
 mod deletions;
 mod incarnations;
+mod long_backlogs;
 mod retention;
 
 use rand::rngs::SmallRng;
