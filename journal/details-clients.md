@@ -115,7 +115,7 @@ and up to ten times a second with fewer. An empty page can take twice that inter
 Unacknowledged changes occupy memory. Each partition keeps its share of `--max-bytes` (1 GiB), and may exceed that by
 up to 64 MiB for a minute. The minute restarts once the consumer has acknowledged as much as the backlog held at its start.
 Beyond that, a new change makes the partition drop the oldest ones. An excess that does not grow is kept, unless
-the partition's primary reaches its memory or disk limit, or the partition alone exceeds `--max-bytes`. It is then dropped once no page of
+the partition's primary reaches its memory or disk limit, or all partitions together exceed `--max-bytes`. It is then dropped once no page of
 that partition has been acknowledged for a minute.
 
 After a drop, the next page has a `lost_count` above 0. `feed read` fails, or with `--accept-lost-changes` reports each loss on standard

@@ -97,8 +97,8 @@ pub(super) struct FeedCursor {
     /// Whether the excess has grown since the last step of the retention that kept it.
     #[serde(skip)]
     has_excess_grown: bool,
-    /// Whether, since `excess_start`, the server has been at its memory or disk limit, or the backlog
-    /// has exceeded the `max_bytes` of the whole feed.
+    /// Whether, since `excess_start`, the server has been at its memory or disk limit, or the backlogs
+    /// of all partitions have exceeded the feed's `max_bytes`.
     #[serde(skip)]
     has_reached_limit: bool,
 }
@@ -269,6 +269,11 @@ impl FeedCursor {
             (self.excess_start, self.has_reached_limit) = (None, false);
             self.logged_excess_duration = Duration::ZERO;
         }
+    }
+
+    /// Notes that the backlogs of all partitions exceed the feed's `max_bytes`.
+    pub fn record_full_feed(&mut self) {
+        self.has_reached_limit |= self.excess_start.is_some();
     }
 
     /// Adds a change of `byte_count` bytes to the backlog. Returns whether the retention must run at once.

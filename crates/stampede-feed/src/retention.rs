@@ -4,9 +4,11 @@
 
 use std::time::Duration;
 
+use stampede_protocol::feed::{FeedBacklog, FeedId};
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
 
+use crate::cursor::FeedCursor;
 use crate::queue::StepLimit;
 use crate::{FeedContext, FeedSlot, Feeds};
 
@@ -14,6 +16,25 @@ use crate::{FeedContext, FeedSlot, Feeds};
 const STEP_INTERVAL: Duration = Duration::from_millis(1);
 
 impl FeedSlot {
+    /// Adds the backlog of each feed to `totals`.
+    pub fn add_backlogs(&self, totals: &mut Vec<FeedBacklog>) {
+        let cursors = self.get_feeds().into_iter().flat_map(|feeds| &feeds.cursors);
+        for cursor in cursors.filter(|cursor| cursor.backlog_bytes > 0) {
+            let (id, max_bytes) = (cursor.incarnation.id, cursor.definition.max_bytes);
+            FeedBacklog { id, byte_count: cursor.backlog_bytes, max_bytes }.add_to_totals(totals);
+        }
+    }
+
+    /// Notes that the backlogs of all partitions exceed the `max_bytes` of the feeds `ids`.
+    pub fn record_full_feeds(&mut self, ids: &[FeedId]) {
+        let Some(mut feeds) = self.take_feeds() else { return };
+        let cursors = feeds.cursors.iter_mut();
+        cursors
+            .filter(|cursor| ids.contains(&cursor.incarnation.id))
+            .for_each(FeedCursor::record_full_feed);
+        self.set_feeds(Some(feeds));
+    }
+
     /// Adds one bounded step to the open entry, and sets the deadline of the next. `is_server_full` means that the server
     /// is at its memory or disk limit.
     pub fn enforce_retention(

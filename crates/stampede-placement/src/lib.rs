@@ -6,6 +6,7 @@
 
 mod balancer;
 mod cluster;
+mod feed_limits;
 mod members;
 mod moves;
 mod planner;

@@ -17,6 +17,7 @@ use stampede_transport::ClientHandle;
 
 use crate::balancer::Balancer;
 use crate::cluster::Cluster;
+use crate::feed_limits::FeedLimits;
 use crate::moves::MoveDriver;
 use crate::record::{Record, ServerMode};
 use crate::requests::{OperatorRequests, Waiter, needs_new_reports};
@@ -45,6 +46,7 @@ pub struct Planner {
     moves: MoveDriver,
     scanner: Scanner,
     balancer: Balancer,
+    feed_limits: FeedLimits,
     requests: OperatorRequests,
     table_requests: TableRequests,
     next_tick: Timestamp,
@@ -70,6 +72,7 @@ impl Planner {
             cluster,
             scanner: Scanner::default(),
             balancer: Balancer::default(),
+            feed_limits: FeedLimits::default(),
             requests: OperatorRequests::new(member.server),
             table_requests: TableRequests::default(),
             next_tick: *now,
@@ -227,6 +230,11 @@ impl Planner {
                 request_report(server);
             }
         }
+        self.feed_limits.record_report(&report, self.cluster.now);
+        let full_feeds = self.feed_limits.list_full_feeds(&report, self.cluster.now);
+        if !full_feeds.is_empty() {
+            self.messages.push((report.info.id, AgentMessage::FullFeeds(full_feeds)));
+        }
         self.balancer.handle_report(&self.cluster, report);
     }
 
@@ -238,6 +246,7 @@ impl Planner {
     }
 
     fn run_tick(&mut self, own_route: &Route, Turn { now, settings, .. }: &Turn) {
+        self.feed_limits.update_totals(*now);
         let Self { cluster, moves, scanner, messages, .. } = self;
         if *now >= self.next_generation_at {
             self.next_generation_at = *now + settings.client_generation_period;

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::admin::activity::Activity;
 use crate::admin::status::{HotRow, InDoubtRow, MovePhase};
 use crate::cluster_version::{ClusterVersion, ServerVersions};
+use crate::feed::{FeedBacklog, FeedId};
 use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, Incarnation, LogPosition, PartitionId, ServerId};
 use crate::peer::GrowthLimit;
@@ -58,6 +59,8 @@ pub enum AgentMessage {
     Redundancy(Incarnation, Redundancy),
     /// This version is active, and the frames that follow may be written in it (R37).
     ClusterVersion(ClusterVersion),
+    /// The backlogs of these feeds exceed their `max_bytes` in total. It needs cluster version 2.
+    FullFeeds(Vec<FeedId>),
 }
 
 /// Whether the cluster could lose any one server, and if not, one reason.
@@ -182,6 +185,9 @@ pub struct ServerReport {
     /// The largest errors of its workers' clocks, if there are any.
     #[serde(deserialize_with = "read_trailing_field")]
     pub clock_errors: Option<ClockErrors>,
+    /// The backlogs of its primaries. It is empty below cluster version 2.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub feed_backlogs: Vec<FeedBacklog>,
 }
 
 impl ServerReport {

@@ -161,6 +161,27 @@ impl FeedStatus {
     }
 }
 
+/// The unacknowledged changes of one feed in a set of primaries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FeedBacklog {
+    /// The feed.
+    pub id: FeedId,
+    /// Their size.
+    pub byte_count: u64,
+    /// The feed's [`FeedDefinition::max_bytes`].
+    pub max_bytes: u64,
+}
+
+impl FeedBacklog {
+    /// Adds this to the item of its feed in `totals`.
+    pub fn add_to_totals(self, totals: &mut Vec<Self>) {
+        match totals.iter_mut().find(|total| total.id == self.id) {
+            Some(total) => total.byte_count = total.byte_count.saturating_add(self.byte_count),
+            None => totals.push(self),
+        }
+    }
+}
+
 /// Orders the changes of one partition. No two have the same, even after a restore.
 ///
 /// From its highest bit on, it holds a 1, the high bits of the index of the partition's last data loss (31),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stampede_base::prefetch::Depth;
 use stampede_feed::{FeedContext, FeedEffects, FeedMetrics, FeedReply, FeedSlot};
 use stampede_protocol::error::Error;
-use stampede_protocol::feed::FeedRequest;
+use stampede_protocol::feed::{FeedBacklog, FeedId, FeedRequest};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::time::Timestamp;
 use stampede_state::{Intent, PartitionState};
@@ -18,6 +18,16 @@ impl PartitionService {
     /// Adds the feeds of this primary to `metrics`, by name.
     pub fn add_feed_metrics(&self, metrics: &mut BTreeMap<String, FeedMetrics>, now: Timestamp) {
         self.feeds.add_feed_metrics(metrics, now);
+    }
+
+    /// See [`FeedSlot::add_backlogs`].
+    pub fn add_feed_backlogs(&self, totals: &mut Vec<FeedBacklog>) {
+        self.feeds.add_backlogs(totals);
+    }
+
+    /// See [`FeedSlot::record_full_feeds`].
+    pub fn record_full_feeds(&mut self, ids: &[FeedId]) {
+        self.feeds.record_full_feeds(ids);
     }
 
     /// See [`FeedSlot::prefetch_feeds`].

@@ -84,6 +84,14 @@ impl ServiceSlot {
         }
     }
 
+    /// Like [`Self::get_transactions`].
+    pub fn get_transactions_mut(&mut self) -> Option<&mut PartitionService> {
+        match (self.role, &mut self.service) {
+            (Role::Serving(_), Some(Service::Transactions(service))) => Some(service),
+            _ => None,
+        }
+    }
+
     /// Ends the service's turn.
     #[inline(always)]
     pub fn flush_service(&mut self, replica: &mut Replica, environment: &mut Environment) {

@@ -7,6 +7,7 @@ use stampede_base::Turn;
 use stampede_placement::{is_hot, is_slow_under_load};
 use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::control::{PartitionLoad, WorkerLoad, WorkerReport};
+use stampede_protocol::feed::FeedBacklog;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::time::Timestamp;
@@ -83,6 +84,7 @@ pub(crate) struct WorkerSample {
     /// The work rate that the worker's primaries cause on one follower each.
     pub follower_rate: f32,
     pub clock_errors: ClockErrors,
+    pub feed_backlogs: Vec<FeedBacklog>,
 }
 
 /// The part of a [`WorkerSample`] that the visited partitions have contributed.
@@ -91,6 +93,7 @@ pub(super) struct PartitionSamples {
     report: WorkerReport,
     schedule_rates: Vec<(PartitionId, f32)>,
     follower_rate: f32,
+    feed_backlogs: Vec<FeedBacklog>,
 }
 
 /// The saturation of one worker.
@@ -166,7 +169,7 @@ impl WorkerMeter {
         AgentContext { environment, partitions, engine }: &mut AgentContext<'_>,
         commands: &CommandLog,
         indexes: Range<usize>,
-        PartitionSamples { report, schedule_rates, follower_rate }: &mut PartitionSamples,
+        PartitionSamples { report, schedule_rates, follower_rate, feed_backlogs }: &mut PartitionSamples,
     ) {
         let now = environment.turn.now;
         let mut returning = Vec::new();
@@ -201,6 +204,9 @@ impl WorkerMeter {
                     now,
                 ));
             }
+            if let Some(service) = partition.service.get_transactions() {
+                service.add_feed_backlogs(feed_backlogs);
+            }
             let id = replica.get_partition();
             if environment.outbox.owners.get_move_count(id) > 0
                 && now - meter.last_hot_at > COLD_DURATION
@@ -222,7 +228,7 @@ impl WorkerMeter {
     pub fn take_sample(
         &mut self,
         AgentContext { environment, engine, .. }: &mut AgentContext<'_>,
-        PartitionSamples { report, schedule_rates, follower_rate }: PartitionSamples,
+        PartitionSamples { report, schedule_rates, follower_rate, feed_backlogs }: PartitionSamples,
     ) -> WorkerSample {
         probe_sampled_peers(environment);
         let now = environment.turn.now;
@@ -266,6 +272,7 @@ impl WorkerMeter {
             failover_count: failover_count.unwrap_or(0),
             schedule_rates,
             follower_rate,
+            feed_backlogs,
             clock_errors: environment.turn.measure_clock_errors(),
         }
     }

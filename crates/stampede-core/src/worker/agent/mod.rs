@@ -20,6 +20,7 @@ use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::control::{
     AgentMessage, PartitionReport, PlannerMessage, Redundancy, TableUpdate,
 };
+use stampede_protocol::feed::FeedId;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
@@ -55,6 +56,8 @@ pub(crate) enum AgentEvent {
     Collect(u64),
     /// To every worker: this version is active.
     ClusterVersion(ClusterVersion),
+    /// To every worker: see [`AgentMessage::FullFeeds`].
+    FullFeeds(Vec<FeedId>),
     /// To the owner of the partition: give it to the worker with this index.
     MoveToWorker(PartitionId, u16),
     /// To [`REPORTING_WORKER`].
@@ -165,6 +168,14 @@ impl Agent {
                 self.pending_sample =
                     Some(PendingSample::new(collection_number, environment.turn.now));
                 self.advance_sample(context);
+            }
+            AgentEvent::FullFeeds(ids) => {
+                let slot_count = context.partitions.count_slots();
+                for partition in context.partitions.iterate_without_flush(0..slot_count) {
+                    if let Some(service) = partition.service.get_transactions_mut() {
+                        service.record_full_feeds(&ids);
+                    }
+                }
             }
             AgentEvent::MoveToWorker(partition, worker_index) => {
                 context.partitions.move_to_worker(

@@ -11,11 +11,13 @@ use stampede_protocol::admin::ServerResponse;
 use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::admin::status::SlowTransaction;
 use stampede_protocol::client::ResponseBody;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::control::{
     AgentMessage, PartitionReport, PlannerMessage, Redundancy, ServerDiagnostics, ServerReport,
     TableUpdate, TableVersion, WorkerReport,
 };
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::feed::FeedBacklog;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::peer::{PeerMessage, Relay};
@@ -68,6 +70,7 @@ struct Collection {
     schedule_rates: Vec<(PartitionId, f32)>,
     follower_rate: f32,
     clock_errors: ClockErrors,
+    feed_backlogs: Vec<FeedBacklog>,
     deadline: Timestamp,
 }
 
@@ -192,6 +195,7 @@ impl Reporter {
             schedule_rates,
             follower_rate,
             clock_errors,
+            feed_backlogs,
         }: WorkerSample,
         environment: &mut Environment,
     ) {
@@ -204,6 +208,11 @@ impl Reporter {
             collection.schedule_rates.extend(schedule_rates);
             collection.follower_rate += follower_rate;
             collection.clock_errors = collection.clock_errors.merge_errors(clock_errors);
+            if environment.view.cluster_version >= ClusterVersion::SECOND {
+                for backlog in feed_backlogs {
+                    backlog.add_to_totals(&mut collection.feed_backlogs);
+                }
+            }
             if collection.workers.len() == usize::from(environment.view.info.worker_count) {
                 self.send_report(environment);
             }
@@ -266,6 +275,11 @@ impl Reporter {
                     self.redundancy = redundancy;
                 }
             }
+            AgentMessage::FullFeeds(ids) => {
+                let event = AgentEvent::FullFeeds(ids);
+                broadcast_event(environment, &event);
+                environment.events.send_event(REPORTING_WORKER, LocalEvent::Agent(event));
+            }
             AgentMessage::Command(_) | AgentMessage::ClusterVersion(_) => {}
         }
     }
@@ -320,6 +334,7 @@ impl Reporter {
             schedule_rates: Vec::new(),
             follower_rate: 0.0,
             clock_errors: ClockErrors::default(),
+            feed_backlogs: Vec::new(),
             deadline: now + COLLECTION_TIMEOUT,
         });
         self.last_report_at = now;
@@ -334,8 +349,14 @@ impl Reporter {
 
     #[cold]
     fn send_report(&mut self, environment: &mut Environment) {
-        let Some(Collection { mut workers, schedule_rates, follower_rate, clock_errors, .. }) =
-            self.collection.take()
+        let Some(Collection {
+            mut workers,
+            schedule_rates,
+            follower_rate,
+            clock_errors,
+            feed_backlogs,
+            ..
+        }) = self.collection.take()
         else {
             return;
         };
@@ -374,6 +395,7 @@ impl Reporter {
             release: env!("CARGO_PKG_VERSION").to_owned(),
             follower_share: follower_rate / request_rate.max(1.0),
             clock_errors: (clock_errors != ClockErrors::default()).then_some(clock_errors),
+            feed_backlogs,
         });
         for (client, request_id) in self.readers.drain(..) {
             let mut report = report.clone();

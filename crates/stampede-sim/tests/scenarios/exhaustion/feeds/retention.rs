@@ -100,6 +100,27 @@ fn kept_excess_is_dropped_at_the_memory_limit_or_when_it_grows() {
 }
 
 #[test]
+fn backlogs_that_exceed_the_limit_only_in_total_return_to_it_after_a_minute() {
+    const MAX_BYTES: u64 = 160_000;
+    let mut simulation = create_cluster(Options { partition_count: 16, ..Options::new(1, 5) });
+    create_feed(&mut simulation, "unread", &[TABLE], MAX_BYTES);
+    let row = Row::new().with("text", &*"x".repeat(2000));
+    for partition in simulation.list_partitions() {
+        let (key, mut puts) = (simulation.find_key(partition), Transaction::new());
+        (0..10).for_each(|number| _ = puts.put((TABLE, &key, &*number.to_string()), &row));
+        simulation.execute(1, &puts).unwrap();
+    }
+    let sum_backlogs = |simulation: &mut Simulation| {
+        let ticket = simulation.start_client_call(1, async |client| client.list_feeds().await);
+        simulation.wait_for_client_call(ticket).unwrap()[0].backlog_bytes
+    };
+    simulation.run_for(to_millis(59_000));
+    assert!(sum_backlogs(&mut simulation) > 2 * MAX_BYTES);
+    simulation.run_for(to_millis(3000));
+    assert!(sum_backlogs(&mut simulation) <= MAX_BYTES);
+}
+
+#[test]
 fn dropping_changes_does_not_log_the_definition_for_each() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let names = Vec::from_iter((0..15).map(|number| format!("{number:0255}")));
