@@ -21,7 +21,10 @@ pub(super) fn write_file(
     let path = root.join(name);
     let directory = path.parent().expect("the path is below root");
     create_dir_all(directory)?;
+    // A temporary file sorts directly after its object, as those of release 0.2.0 did.
+    let prefix = format!("{}#", path.file_name().unwrap_or_default().display());
     let mut file = tempfile::Builder::new()
+        .prefix(&prefix)
         .permissions(Permissions::from_mode(0o666))
         .tempfile_in(directory)?;
     payload.iter().try_for_each(|bytes| file.write_all(bytes))?;
