@@ -85,5 +85,8 @@ and a crash leaves at most two manifests unwritten. Changes beyond those prove a
 
 | Option | Result |
 |---|---|
-| An object that names the last manifest | Not built: half as many `PUT`s again, and a copy that lacks the newest manifests usually has an old one of those too |
-| **List the changes after the last manifest** | Chosen: one more request. It misses a loss of both kinds of object |
+| An object that names every last manifest | Not built: half as many `PUT`s again |
+| **An object that names one every 5 s** | Added later, as `HEAD`: it shows the loss of both kinds of object, and of a whole chain. `loss_of_the_newest_manifests_with_their_changes_fails_a_restore` tests it |
+| **List the changes after the last manifest** | Chosen: one more request. Alone, it misses a loss of both kinds of object |
+
+A location that lacks its newest objects and has the `HEAD` of that time equals, byte for byte, one whose writer stopped then. No reader can tell those two apart.

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use super::head::update_head;
 use super::location::{Chain, Location, Object};
 use super::manifest::{ChainEnd, ChainSummary, EntryRanges, FULL_POSITION_PERIOD, Manifest};
 use super::upload_limit::UploadLimit;
@@ -159,8 +160,11 @@ impl ChainWriter {
     pub async fn write_chain(mut self) -> Result<Infallible, BackupError> {
         let ChainOutput { location, chain, has_unproven_entries, .. } = self.output.clone();
         let manifest_count = self.manifest_count_sender.subscribe();
+        let head_updates =
+            update_head(&location, chain, self.watch_summary(), manifest_count.clone());
         tokio::select! {
             result = self.write_manifests() => result,
+            result = head_updates => Ok(result),
             result = verify_chain(&location, chain, manifest_count, &has_unproven_entries) => result,
         }
     }

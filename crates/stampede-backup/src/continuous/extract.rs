@@ -14,6 +14,7 @@ use stampede_state::select_table_records;
 
 use super::contiguity::{EntryTracker, LegacyGapDetector, UnprovenEntries};
 use super::format_time;
+use super::head::check_head;
 use super::location::{Chain, Location, Marker, create_damage_error};
 use super::manifest::{read_cluster_id, read_manifest, read_manifests};
 use crate::assembler::FileAssembler;
@@ -48,6 +49,7 @@ struct ChainContents {
 
 /// The events that one cut needs.
 struct Plan {
+    chain: Chain,
     cluster: ClusterInfo,
     cut: Cut,
     /// The objects that hold them.
@@ -169,6 +171,7 @@ impl CutSearch {
             }
             let Some((cut, event_count)) = manifest.cut else { continue };
             let plan = Plan {
+                chain,
                 cluster: manifest.summary.cluster,
                 cut,
                 object_count: paths.len(),
@@ -227,6 +230,16 @@ pub async fn extract_backup(
     let mut search = CutSearch { timestamp, is_commit_time, ..CutSearch::default() };
     let (plan, ChainContents { objects, mut unproven_entries }) =
         search.search_location(location).await?;
+    if timestamp.is_none() {
+        match check_head(location, plan.chain).await {
+            Err(BackupError::Damaged(problem)) => {
+                let last_time = format_time(plan.cut.timestamp);
+                let message = format!("{problem}; only times up to {last_time} can be restored");
+                return Err(BackupError::Damaged(message));
+            }
+            result => result?,
+        }
+    }
     let (paths, (first_index, mut remaining_count)) =
         (&objects[..plan.object_count], plan.last_manifest);
     // A cut precedes the entries that its own manifest omits.

@@ -355,7 +355,7 @@ impl Location {
         }
     }
 
-    async fn put_object(
+    pub(super) async fn put_object(
         &self,
         path: &Path,
         object: &Object,
@@ -391,7 +391,11 @@ impl Location {
         chain: Chain,
         marker: Marker,
     ) -> Result<bool, BackupError> {
-        match self.store.get(&chain.locate_marker(marker)).await {
+        self.has_object(&chain.locate_marker(marker)).await
+    }
+
+    pub(super) async fn has_object(&self, path: &Path) -> Result<bool, BackupError> {
+        match self.store.get(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             result => Ok(result.map(|_| true)?),
         }

@@ -9,6 +9,7 @@ mod chain;
 mod contiguity;
 mod extract;
 mod follow;
+mod head;
 mod local_file;
 mod location;
 mod manifest;

@@ -13,6 +13,7 @@ use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::time::CommitTimestamp;
 use tempfile::TempDir;
 
+use super::head::write_head;
 use super::location::{Chain, Marker, Object};
 use super::manifest::{ChainSummary, Manifest, read_chain_end};
 use super::{ExtractOptions, Location, extract_backup};
@@ -206,6 +207,20 @@ async fn unreadable_newest_chain_is_not_skipped() {
         let error = extract_timestamp(&directory, None).await.unwrap_err().to_string();
         assert!(error.contains("base-00000002"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn loss_of_the_newest_chain_is_damage_and_an_outdated_head_is_none() {
+    let directory = create_two_chains(22).await;
+    let location = Location::open(directory.path()).unwrap();
+    write_head(&location, Chain(0), 7).await.unwrap();
+    assert_eq!(extract_timestamp(&directory, None).await.unwrap(), 25);
+    write_head(&location, Chain(2), 0).await.unwrap();
+    assert_eq!(extract_timestamp(&directory, None).await.unwrap(), 25);
+    fs::remove_dir_all(directory.path().join("base-00000002")).unwrap();
+    let error = extract_timestamp(&directory, None).await.unwrap_err().to_string();
+    assert!(error.contains("base-00000002/manifests/000000000000 is missing"), "{error}");
+    assert_eq!(extract_timestamp(&directory, Some(22)).await.unwrap(), 22);
 }
 
 #[tokio::test]

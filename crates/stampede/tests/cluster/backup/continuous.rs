@@ -245,6 +245,8 @@ async fn missing_newest_manifests_are_reported_and_a_restart_takes_a_new_base() 
         (backup.list_objects("manifests"), backup.list_objects("changes").pop().unwrap());
     let last_sequence: usize =
         last_changes.file_name().unwrap().to_str().unwrap()[..12].parse().unwrap();
+    // A crash before these manifests leaves an older head, and release 0.2.0 writes none.
+    std::fs::remove_file(Path::new(&backup.location).join("HEAD")).unwrap();
     manifests[last_sequence..].iter().for_each(|path| std::fs::remove_file(path).unwrap());
     let output =
         run_to_exit(&mut backup.create_command(&["export", "--input", &backup.location]), "").await;

@@ -175,3 +175,26 @@ async fn new_base_stores_no_cut_before_the_previous_chain_reaches_it_or_times_ou
     assert!(find_time("base-00000002 is complete") >= start + Duration::from_secs(5));
     assert!(find_time("the previous chain has not reached") >= start);
 }
+
+#[tokio::test]
+async fn loss_of_the_newest_manifests_with_their_changes_fails_a_restore() {
+    let (source, mut backup) = (TestCluster::start().await, ContinuousBackup::new());
+    backup.restart_command(&source, &[]).await;
+    let base_time = backup.wait_for_base().await;
+    let kept_counts = ["manifests", "changes"].map(|kind| (kind, backup.list_objects(kind).len()));
+    source.connect().await.execute(&create_increment("boots")).await.unwrap();
+    backup.wait_for_present().await;
+    // The first update may have begun earlier.
+    let head_path = Path::new(&backup.location).join("HEAD");
+    for _ in 0..2 {
+        let old_head = fs::read(&head_path).ok();
+        wait_until("the head advances", async || fs::read(&head_path).ok() != old_head).await;
+    }
+    backup.kill_command().await;
+    for (kind, count) in kept_counts {
+        backup.list_objects(kind)[count..].iter().for_each(|path| fs::remove_file(path).unwrap());
+    }
+    let error = backup.read_backup(&["export"]).await.unwrap_err();
+    assert!(error.contains("is missing, although the backup has stored it"), "{error}");
+    assert_eq!(backup.read_backup(&["export", "--as-of", &base_time]).await, Ok(Vec::new()));
+}
