@@ -103,9 +103,13 @@ fn step_of_all_clocks_is_followed_and_its_lead_is_reported() {
 
 #[test]
 fn primary_that_paused_inside_a_turn_does_not_backdate_a_commit() {
-    let mut simulation = create_cluster(Options::new(4, 3));
+    // A request that another worker passes on arrives in a later turn.
+    let mut simulation =
+        create_cluster(Options { worker_counts: vec![1; 3], ..Options::new(4, 3) });
     let deposit = create_deposit(&simulation, &[HOME]);
     simulation.execute(0, &deposit).unwrap();
+    // No message of a peer is under way then, which could carry the time.
+    simulation.run_for(to_millis(200));
     let primary = simulation.find_primary(HOME).unwrap();
     simulation.pause_server_inside_turn(primary);
     simulation.run_for(to_millis(40));
