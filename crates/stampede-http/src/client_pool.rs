@@ -12,7 +12,7 @@ use stampede_protocol::principal::Principal;
 /// Clients that are created at their first use. Those with even indexes write.
 pub(crate) struct ClientPool {
     options: ClientOptions,
-    clients: Box<[OnceLock<Result<Client, Error>>]>,
+    clients: Box<[OnceLock<Client>]>,
     /// The names of the principals that have written, and of those that have read, each with its index
     /// in `clients`. It never changes, because a client settles its unknown writes before later ones.
     indexes: Mutex<[BTreeMap<String, usize>; 2]>,
@@ -22,7 +22,7 @@ impl ClientPool {
     /// `first_client` has `options`, and is one of the `max_count` clients.
     pub fn new(first_client: Client, options: ClientOptions, max_count: usize) -> Self {
         let other_clients = (1..max_count).map(|_| OnceLock::new());
-        let clients = [OnceLock::from(Ok(first_client))].into_iter().chain(other_clients).collect();
+        let clients = [OnceLock::from(first_client)].into_iter().chain(other_clients).collect();
         Self { options, clients, indexes: Mutex::default() }
     }
 
@@ -37,8 +37,12 @@ impl ClientPool {
                 index
             })
         };
-        let client = self.clients[index].get_or_init(|| Client::new(self.options.clone()));
-        client.as_ref().map_err(Error::clone)
+        if let Some(client) = self.clients[index].get() {
+            return Ok(client);
+        }
+        // This fails while the process has no free descriptor, and the next request tries again.
+        let client = Client::new(self.options.clone())?;
+        Ok(self.clients[index].get_or_init(|| client))
     }
 }
 
@@ -58,7 +62,7 @@ mod tests {
             let definition = PrincipalDefinition { name, feeds, ..Default::default() };
             let principal = Principal::intern_definition(definition).unwrap();
             let client = pool.get_client(principal, can_write).unwrap();
-            let is_client = |cell: &OnceLock<_>| matches!(cell.get(), Some(Ok(other)) if std::ptr::eq(client, other));
+            let is_client = |cell: &OnceLock<_>| matches!(cell.get(), Some(other) if std::ptr::eq(client, other));
             pool.clients.iter().position(is_client).unwrap()
         };
         // The second feed stands for an edit of the permissions.
