@@ -241,55 +241,67 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [scenarios-that-fail-under-other-seeds](scenarios-that-fail-under-other-seeds.md), [sweep-of-all-scenarios](sweep-of-all-scenarios.md),
   [undecodable-request](undecodable-request.md), [unsafe-recipes](unsafe-recipes.md), [unseeded-order-ids](unseeded-order-ids.md)
 - **Fixed in 0.3.0:** [aborted-addition-kept-a-shown-version](aborted-addition-kept-a-shown-version.md),
-  [aborted-status-query-looked-retryable](aborted-status-query-looked-retryable.md),
+  [aborted-status-query-looked-retryable](aborted-status-query-looked-retryable.md), [agreed-time](agreed-time.md),
   [alerts-missed-a-total-outage-and-a-second-gap](alerts-missed-a-total-outage-and-a-second-gap.md),
   [attempt-committed-without-a-write](attempt-committed-without-a-write.md), [backup-behind-a-slow-uplink](backup-behind-a-slow-uplink.md),
-  [backup-lost-its-log-early](backup-lost-its-log-early.md), [backup-lost-output](backup-lost-output.md), [backup-overlapping-chains](backup-overlapping-chains.md),
-  [backup-position-ahead-of-changes](backup-position-ahead-of-changes.md), [backup-restart-listed-all-manifests](backup-restart-listed-all-manifests.md),
-  [backup-two-writers](backup-two-writers.md), [backup-unreadable-chain](backup-unreadable-chain.md),
+  [backup-lost-its-log-early](backup-lost-its-log-early.md), [backup-lost-output](backup-lost-output.md), [backup-needed-hard-links](backup-needed-hard-links.md),
+  [backup-overlapping-chains](backup-overlapping-chains.md), [backup-position-ahead-of-changes](backup-position-ahead-of-changes.md),
+  [backup-restart-listed-all-manifests](backup-restart-listed-all-manifests.md), [backup-two-writers](backup-two-writers.md),
+  [backup-unreadable-chain](backup-unreadable-chain.md), [call-waited-for-its-function](call-waited-for-its-function.md),
   [cancellation-discarded-the-doubt-of-a-call](cancellation-discarded-the-doubt-of-a-call.md), [cancelled-write-kept-retrying](cancelled-write-kept-retrying.md),
   [capture-behind-a-busy-partition](capture-behind-a-busy-partition.md), [capture-continued-a-rolled-back-log](capture-continued-a-rolled-back-log.md),
   [capture-kept-old-credentials](capture-kept-old-credentials.md), [clock-step-and-backup-retention](clock-step-and-backup-retention.md),
   [cluster-change-closed-a-key](cluster-change-closed-a-key.md), [csv-import-kept-an-expiry-time](csv-import-kept-an-expiry-time.md),
+  [cuts-at-misleading-timestamps](cuts-at-misleading-timestamps.md), [damage-that-looks-like-a-torn-write](damage-that-looks-like-a-torn-write.md),
   [dashboard-after-revocation-and-fence](dashboard-after-revocation-and-fence.md), [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md),
   [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md), [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md),
-  [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md), [draining-queue-caused-elections](draining-queue-caused-elections.md),
-  [edits-postponed-a-revocation](edits-postponed-a-revocation.md), [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md),
-  [expired-key-reported-as-cancelled](expired-key-reported-as-cancelled.md), [explicit-type-hid-an-ambiguous-number](explicit-type-hid-an-ambiguous-number.md),
+  [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md), [details-benchmarks](details-benchmarks.md),
+  [details-protocols](details-protocols.md), [details-testing](details-testing.md), [draining-queue-caused-elections](draining-queue-caused-elections.md),
+  [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md), [edits-postponed-a-revocation](edits-postponed-a-revocation.md),
+  [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md), [expired-key-reported-as-cancelled](expired-key-reported-as-cancelled.md),
+  [explicit-type-hid-an-ambiguous-number](explicit-type-hid-an-ambiguous-number.md), [export-mixed-two-instants](export-mixed-two-instants.md),
   [export-of-an-own-expiry-update](export-of-an-own-expiry-update.md), [exported-lifetime-above-the-limit](exported-lifetime-above-the-limit.md),
   [failed-vote-returned-an-earlier-row](failed-vote-returned-an-earlier-row.md), [false-failure-after-a-choice](false-failure-after-a-choice.md),
+  [fast-monotonic-clock-expired-holds](fast-monotonic-clock-expired-holds.md), [feed-index-of-a-whole-backlog](feed-index-of-a-whole-backlog.md),
   [feed-read-acknowledged-its-pipe](feed-read-acknowledged-its-pipe.md), [feed-undid-its-backlog-in-one-turn](feed-undid-its-backlog-in-one-turn.md),
-  [foreign-receipt-after-many-drops](foreign-receipt-after-many-drops.md), [full-standby-never-caught-up](full-standby-never-caught-up.md),
-  [go-deadline-counted-from-the-submission](go-deadline-counted-from-the-submission.md), [graceful-stop-left-a-backup-gap](graceful-stop-left-a-backup-gap.md),
+  [final-checkpoint-missed-a-moving-partition](final-checkpoint-missed-a-moving-partition.md),
+  [floors-depended-on-the-end-of-a-command](floors-depended-on-the-end-of-a-command.md), [foreign-receipt-after-many-drops](foreign-receipt-after-many-drops.md),
+  [full-standby-never-caught-up](full-standby-never-caught-up.md), [go-deadline-counted-from-the-submission](go-deadline-counted-from-the-submission.md),
+  [graceful-stop-left-a-backup-gap](graceful-stop-left-a-backup-gap.md), [http-header-limit](http-header-limit.md),
   [idle-client-generated-expired-keys](idle-client-generated-expired-keys.md), [image-continued-across-a-promotion](image-continued-across-a-promotion.md),
   [import-expired-the-keys-of-a-day](import-expired-the-keys-of-a-day.md), [import-lost-holds](import-lost-holds.md),
   [import-reported-keys-of-its-source-as-aborted](import-reported-keys-of-its-source-as-aborted.md),
   [interactive-failures-were-not-confirmed](interactive-failures-were-not-confirmed.md), [interrupted-command-printed-no-key](interrupted-command-printed-no-key.md),
   [java-response-thread-died-without-heap](java-response-thread-died-without-heap.md), [java-responses-needed-the-executor](java-responses-needed-the-executor.md),
-  [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md), [loosened-tests](loosened-tests.md),
+  [large-http-reads-blocked-other-callers](large-http-reads-blocked-other-callers.md), [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md),
+  [left-out-servers](left-out-servers.md), [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
   [lossy-recovery-repeated-changes](lossy-recovery-repeated-changes.md), [medium-error-prevented-a-start](medium-error-prevented-a-start.md),
   [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md), [node-dropped-options-and-fields](node-dropped-options-and-fields.md),
-  [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md), [oversized-row-broke-backups](oversized-row-broke-backups.md),
-  [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md), [partial-fence-shown-as-fenced](partial-fence-shown-as-fenced.md),
-  [piped-import-refused-new-uuids](piped-import-refused-new-uuids.md), [placeholder-error-lacked-its-label](placeholder-error-lacked-its-label.md),
+  [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md), [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md),
+  [oversized-row-broke-backups](oversized-row-broke-backups.md), [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md),
+  [partial-fence-shown-as-fenced](partial-fence-shown-as-fenced.md), [piped-import-refused-new-uuids](piped-import-refused-new-uuids.md),
+  [placeholder-error-lacked-its-label](placeholder-error-lacked-its-label.md),
   [postgres-example-dropped-changes-after-a-move](postgres-example-dropped-changes-after-a-move.md),
-  [postgres-example-stopped-at-nan](postgres-example-stopped-at-nan.md), [reader-locked-rows-with-prepares](reader-locked-rows-with-prepares.md),
-  [reader-moved-commit-times](reader-moved-commit-times.md), [reader-of-one-table-received-others](reader-of-one-table-received-others.md),
+  [postgres-example-stopped-at-a-loss](postgres-example-stopped-at-a-loss.md), [postgres-example-stopped-at-nan](postgres-example-stopped-at-nan.md),
+  [reader-locked-rows-with-prepares](reader-locked-rows-with-prepares.md), [reader-moved-commit-times](reader-moved-commit-times.md),
+  [reader-of-one-table-received-others](reader-of-one-table-received-others.md),
+  [reader-starved-writes-with-old-priorities](reader-starved-writes-with-old-priorities.md), [ready-beside-a-failed-disk-or-link](ready-beside-a-failed-disk-or-link.md),
   [recover-skipped-its-confirmation](recover-skipped-its-confirmation.md), [recovered-standby-never-followed](recovered-standby-never-followed.md),
   [rerun-of-an-intent-differed](rerun-of-an-intent-differed.md), [resend-after-its-deadline-was-aborted](resend-after-its-deadline-was-aborted.md),
   [restore-failed-halfway](restore-failed-halfway.md), [restore-left-the-cluster-open](restore-left-the-cluster-open.md),
-  [restore-to-a-time-applied-later-entries](restore-to-a-time-applied-later-entries.md), [scripts-could-not-fail-ci](scripts-could-not-fail-ci.md),
-  [shop-returned-the-payment-of-a-paid-order](shop-returned-the-payment-of-a-paid-order.md), [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md),
-  [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md),
+  [restore-to-a-time-applied-later-entries](restore-to-a-time-applied-later-entries.md), [review-of-permissions](review-of-permissions.md),
+  [scripts-could-not-fail-ci](scripts-could-not-fail-ci.md), [shop-returned-the-payment-of-a-paid-order](shop-returned-the-payment-of-a-paid-order.md),
+  [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md), [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md),
   [stopping-proxy-deleted-its-successors-socket](stopping-proxy-deleted-its-successors-socket.md),
   [stored-error-overflowed-the-stack](stored-error-overflowed-the-stack.md), [stray-quotes-merged-records](stray-quotes-merged-records.md),
   [subtotal-of-one-row-had-no-warning](subtotal-of-one-row-had-no-warning.md), [switchover-to-a-promoted-standby](switchover-to-a-promoted-standby.md),
   [tests-changed-in-0.3.0](tests-changed-in-0.3.0.md), [token-was-sent-without-tls](token-was-sent-without-tls.md),
+  [transact-dropped-the-key-retention](transact-dropped-the-key-retention.md),
   [transaction-id-answered-for-another-request](transaction-id-answered-for-another-request.md), [transient-errors-closed-a-key](transient-errors-closed-a-key.md),
   [two-cuts-shared-a-version](two-cuts-shared-a-version.md), [two-writable-clusters](two-writable-clusters.md),
   [undo-guide-left-wrong-prices](undo-guide-left-wrong-prices.md), [unnamed-client-used-another-cluster](unnamed-client-used-another-cluster.md),
-  [upgrade-suspended-a-feed](upgrade-suspended-a-feed.md), [workbook-was-reported-as-a-wrong-encoding](workbook-was-reported-as-a-wrong-encoding.md),
-  [writer-rewrote-the-row-of-a-key](writer-rewrote-the-row-of-a-key.md)
+  [upgrade-changed-an-aborted-answer](upgrade-changed-an-aborted-answer.md), [upgrade-suspended-a-feed](upgrade-suspended-a-feed.md),
+  [workbook-was-reported-as-a-wrong-encoding](workbook-was-reported-as-a-wrong-encoding.md), [writer-rewrote-the-row-of-a-key](writer-rewrote-the-row-of-a-key.md)
 
 ## Designs that lost
 

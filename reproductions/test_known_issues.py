@@ -18,11 +18,16 @@ import pytest
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 PAGES = "".join(path.read_text() for path in (ROOT_DIRECTORY / "docs").glob("*.md"))
 SCRIPTS = sorted(set(re.findall(r"(reproductions/\w+/\w+\.py)\)", PAGES)))
-# These must pass. They need a full file system, a slow link, the real wall clock or a release.
+# These must pass. They need a full file system, a slow link, real clocks and threads, or a release.
 FIXED_SCRIPTS = [
+    "reproductions/access/large_http_reads_block_other_callers.py",
+    "reproductions/anomalies/clock_step_breaks_restore_to_time.py",
+    "reproductions/commit/paused_server_backdates_commits.py",
     "reproductions/network/slow_server_stalls_other_partitions.py",
     "reproductions/recovery/as_of_omits_acknowledged.py",
+    "reproductions/recovery/second_signal_voids_final_checkpoint.py",
     "reproductions/standby/rolling_upgrade.py",
+    "reproductions/standby/upgrade_turns_aborted_into_expired.py",
     "reproductions/storage/full_disk_fetch_starves_under_writes.py",
 ]
 CORES_PER_SCRIPT = 4
