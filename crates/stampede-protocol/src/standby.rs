@@ -48,8 +48,13 @@ pub enum StandbyRequest<'a> {
         /// The timestamp of the fence that the caller has seen. A later fence is not claimed.
         max_timestamp: CommitTimestamp,
     },
-    /// Ends the fence, even if it is claimed.
-    RemoveFence,
+    /// Ends the fence, even if it is claimed, and opens the partition as after a restore.
+    RemoveFence {
+        /// The timestamp of the fence that the caller has seen. A later fence stays.
+        max_timestamp: CommitTimestamp,
+        /// How the partition continues. [`Opening::is_lossless`] has no effect.
+        opening: Opening,
+    },
     /// Stores the connection string of a standby's source. It needs [`ClusterVersion::SECOND`].
     SetSourceAddresses(&'a str),
     /// A part of an encoded request that exceeds a frame. The primary keeps the parts in memory, and handles the

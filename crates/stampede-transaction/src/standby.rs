@@ -133,6 +133,16 @@ fn run_request(
         complete_opening(context);
     }
     let mut entry = ImportEntry::new(context.primary.get_next_index());
+    if let StandbyRequest::RemoveFence { max_timestamp, opening } = &request
+        && matches!(old_record.role, Role::Fenced(fence) if fence <= *max_timestamp)
+    {
+        // A commit from before the fence must not enter a feed after the barrier.
+        if context.primary.get_state().get_intents().is_empty() {
+            context.service.role_change = Some(Box::new(prepare_fence_removal(opening)?));
+            return Ok(());
+        }
+        entry.mark_incomplete();
+    }
     let record = apply_request(context, old_record.clone(), request, &mut entry)?;
     let has_work = entry.is_incomplete();
     let get_applied_cut = |record: &RoleRecord| record.role.get_standby()?.applied_cut;
@@ -250,9 +260,7 @@ fn apply_request(
         (StandbyRequest::SetFenced(_), _) if let Some(successor) = successor => {
             return Err(create_invalid_error(format!("cluster {successor} has claimed the fence")));
         }
-        (StandbyRequest::SetFenced(false) | StandbyRequest::RemoveFence, Role::Fenced(_)) => {
-            (role, successor) = (Role::Serving, None);
-        }
+        (StandbyRequest::SetFenced(false), Role::Fenced(_)) => role = Role::Serving,
         (
             StandbyRequest::ClaimFence { successor: claimant, max_timestamp },
             Role::Fenced(fence),
@@ -341,10 +349,7 @@ fn prepare_opening(
         return Err(create_invalid_error(format!("first_index {first_index} is out of range")));
     }
     let mut mutations = Vec::new();
-    let mut put_metadata = |Key { group, sort_key }: Key, value: &[u8]| {
-        Mutation { space: Space::Metadata, group, sort_key, value: Some(value) }
-            .write(&mut mutations)
-    };
+    let mut put_metadata = |key: Key, value: &[u8]| append_metadata(&mut mutations, key, value);
     let promotion =
         Promotion { source: standby.claim.source, cut, is_lossless, is_complete: false };
     put_metadata(to_key(ROLE_GROUP), &encode_role(&Role::Promoted(promotion)));
@@ -365,6 +370,27 @@ fn prepare_opening(
         Mutation { space: Space::Metadata, group, sort_key, value: None }.write(&mut mutations);
     }
     Ok(RoleChange::Promote(first_index, mutations))
+}
+
+/// Returns the barrier with which a fenced partition serves again, without the commits of its successor.
+fn prepare_fence_removal(opening: &Opening) -> Result<RoleChange, Error> {
+    let &Opening { first_index, ref metadata, client_generation, .. } = opening;
+    if first_index >= MAX_FIRST_INDEX {
+        return Err(create_invalid_error(format!("first_index {first_index} is out of range")));
+    }
+    // The caller states that the successor never commits again.
+    let mut records = metadata.encode_records(true);
+    records.push(encode_record(ROLE_GROUP, &Role::Serving));
+    records.push(encode_record(SEEN_GENERATION_GROUP, &client_generation));
+    let mut mutations = Vec::new();
+    for (group, value) in records {
+        append_metadata(&mut mutations, to_key(group), &value);
+    }
+    Ok(RoleChange::Promote(first_index, mutations))
+}
+
+fn append_metadata(mutations: &mut Vec<u8>, Key { group, sort_key }: Key, value: &[u8]) {
+    Mutation { space: Space::Metadata, group, sort_key, value: Some(value) }.write(mutations)
 }
 
 fn encode_role(role: &Role) -> Vec<u8> {

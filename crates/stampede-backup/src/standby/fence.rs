@@ -7,7 +7,7 @@ use stampede_protocol::id::{ClusterId, PartitionId};
 use stampede_protocol::standby::{RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 
-use super::{ClusterRoles, StandbyError, call_partition, call_partitions, collect_reports};
+use super::{ClusterRoles, StandbyError, call_partition, collect_reports};
 
 /// Makes the cluster of `client` refuse all transactions, or ends that unless the fence is claimed. If every
 /// partition is then fenced, returns a timestamp that no commit exceeds.
@@ -19,7 +19,10 @@ pub async fn set_fenced(
     if !is_fenced {
         // A promotion may have claimed only the partitions that it could reach.
         if let Some(successor) = ClusterRoles::fetch_roles(client).await?.find_successor() {
-            return Err(StandbyError::FenceClaimed(successor));
+            return Err(match successor == client.get_cluster_id().await? {
+                true => StandbyError::PartialFenceRemoval,
+                false => StandbyError::FenceClaimed(successor),
+            });
         }
         // `claim_fence` also starts here, so the command that loses a race changes nothing.
         call_partition(client, PartitionId(0), request).await?;
@@ -37,14 +40,6 @@ pub async fn set_fenced(
     };
     let partitions = (0..client.get_partition_count().await?).map(PartitionId);
     Ok(collect_reports(partitions.map(change_partition).collect()).await?.find_fence())
-}
-
-/// Unfences the cluster of `client` if its fence is claimed. The caller states that the successor is destroyed.
-pub async fn remove_claimed_fence(client: &Client) -> Result<(), StandbyError> {
-    if ClusterRoles::fetch_roles(client).await?.find_successor().is_some() {
-        call_partitions(client, &StandbyRequest::RemoveFence).await?;
-    }
-    Ok(())
 }
 
 /// Returns whether the partition of `report` accepts [`StandbyRequest::ClaimFence`].

@@ -4,6 +4,7 @@
 //! stored in the standby's partitions, so [`promote_standby`] needs neither that process nor the source.
 
 mod fence;
+mod fence_removal;
 mod follow;
 mod promote;
 mod source_check;
@@ -24,7 +25,8 @@ use stampede_protocol::standby::{
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
 
-pub use self::fence::{remove_claimed_fence, set_fenced};
+pub use self::fence::set_fenced;
+pub use self::fence_removal::remove_claimed_fence;
 pub use self::follow::follow_source;
 pub use self::promote::promote_standby;
 pub use self::source_check::{
@@ -102,6 +104,9 @@ pub enum StandbyError {
         "cluster {0} has claimed the fence of the source for its promotion, and only that cluster may continue it"
     )]
     FenceClaimed(ClusterId),
+    /// The cluster has claimed its own fence, as the first step of a forced unfence.
+    #[error("`stampede standby unfence --force` was interrupted; repeat it")]
+    PartialFenceRemoval,
     /// The fence that a command has seen no longer stands.
     #[error("partition {0} of the source was unfenced while this command ran")]
     FenceRemoved(PartitionId),
@@ -293,16 +298,22 @@ async fn call_partitions(
     client: &Client,
     request: &StandbyRequest<'_>,
 ) -> Result<ClusterRoles, StandbyError> {
-    let complete_request = |partition| async move {
-        loop {
-            let report = call_partition(client, PartitionId(partition), request).await?;
-            if !report.has_work {
-                return Ok(report);
-            }
+    let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+    collect_reports(partitions.map(|id| complete_request(client, id, request)).collect()).await
+}
+
+/// Repeats `request` at `partition` until it leaves no work.
+async fn complete_request(
+    client: &Client,
+    partition: PartitionId,
+    request: &StandbyRequest<'_>,
+) -> Result<RoleReport, StandbyError> {
+    loop {
+        let report = call_partition(client, partition, request).await?;
+        if !report.has_work {
+            return Ok(report);
         }
-    };
-    let partition_count = client.get_partition_count().await?;
-    collect_reports(Vec::from_iter((0..partition_count).map(complete_request))).await
+    }
 }
 
 /// Runs `calls`, of which there is one for each partition.

@@ -56,7 +56,7 @@ pub async fn fetch_source_name(client: &Client) -> Result<Option<ClusterName>, S
     Ok(source.map(|source| source.get_name()))
 }
 
-async fn fetch_source_clusters(client: &Client) -> Result<Vec<ClusterId>, StandbyError> {
+pub(super) async fn fetch_source_clusters(client: &Client) -> Result<Vec<ClusterId>, StandbyError> {
     let target = Target::Primary(ADDRESS_PARTITION);
     match client.call(target, &RequestBody::GetSourceClusters).await?.decode() {
         ResponseBody::Transaction(TransactionResponse::Committed { results }) => {

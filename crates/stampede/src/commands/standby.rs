@@ -23,6 +23,9 @@ use crate::cluster_arguments::{ClusterArguments, parse_entry};
 use crate::output::{print_json, print_line};
 use crate::source_arguments::{SourceCheckArguments, SourceCredentials};
 
+const FENCE_REMOVAL_NOTE: &str = "note: the commits of the successor are lost; earlier keys without an outcome \
+    are expired, and feeds are suspended";
+
 /// The arguments of `standby`.
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -58,7 +61,8 @@ enum Action {
     Fence(SingleClusterArguments),
     /// Lets a fenced source serve again, unless a promotion has claimed the fence.
     Unfence {
-        /// Also remove a claimed fence. If the cluster that has claimed it still exists, both accept writes
+        /// Give up the commits of a successor, as a restore would: earlier keys expire, and feeds are suspended. If the
+        /// successor still exists, both clusters accept writes
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -117,7 +121,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some(Action::Fence(arguments)) => change_fence(&arguments, true).await,
         Some(Action::Unfence { force, arguments }) => {
             if force {
-                remove_claimed_fence(&arguments.cluster.connect().await?).await?;
+                let result = remove_claimed_fence(&arguments.cluster.connect().await?).await;
+                if result.context("cannot remove the fence; repeat the command")? {
+                    _ = writeln!(io::stderr(), "{FENCE_REMOVAL_NOTE}");
+                }
             }
             change_fence(&arguments, false).await
         }

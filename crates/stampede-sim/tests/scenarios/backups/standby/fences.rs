@@ -8,13 +8,16 @@ use stampede_client::Target;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::encode;
 use stampede_protocol::standby::PassiveRole;
-use stampede_sim::CallTicket;
-use stampede_sim::operator::{start_checked_promotion, start_pair_command};
+use stampede_sim::operator::{
+    create_feed, is_feed_suspended, start_checked_promotion, start_pair_command,
+};
+use stampede_sim::{CallTicket, LIVENESS_TIMEOUT};
 
 use super::*;
 
 /// The client of `fence`, `unfence` and `status`. The following process and the promotion have the others.
 const FENCE_CLIENT_INDEX: usize = 1;
+const FEED_NAME: &str = "changes";
 
 type FenceResult = Result<Option<CommitTimestamp>, StandbyError>;
 
@@ -132,6 +135,85 @@ fn switchover_after_a_forced_unfence_is_refused() {
     pair.source.wait_for_client_call(ticket).unwrap();
     pair.commit_transfer();
     assert!(matches!(pair.switch_over(), Err(StandbyError::PromotedEarlier)));
+}
+
+/// Commits on the promoted standby, and lets `unfence` open the source. That must then behave like a restored cluster.
+fn assert_unfence_reveals_loss(mut pair: ClusterPair, unfence: impl FnOnce(&mut Simulation)) {
+    pair.standby.restart_client(1, 0);
+    let keys = create_chosen_keys(&mut pair.standby, "lost");
+    for key in &keys {
+        assert_eq!(execute_deposit(&mut pair.standby, key), Ok(false));
+    }
+    let sent_at = pair.standby.get_time();
+    pair.run_for(1);
+    let source = &mut pair.source;
+    unfence(source);
+    assert_eq!(count_serving_partitions(source), source.list_partitions().len());
+    assert!(fetch_roles(source).0.iter().all(|report| report.incomplete_opening.is_none()));
+    source.restart_client(1, 0);
+    assert_eq!(execute_deposit(source, &keys[0]), Err(ErrorCode::KeyExpired));
+    let age_ms = (source.get_time() - sent_at).as_millis() as u64 + 100;
+    assert_eq!(query_aborted(source, keys, age_ms), [false; 2]);
+    for partition in source.list_partitions() {
+        assert!(is_feed_suspended(source, partition, FEED_NAME), "partition {partition}");
+    }
+    let new_key = create_uuid_key(source);
+    assert_eq!(execute_deposit(source, &new_key), Ok(false));
+    let versions = [&pair.standby, source].map(|cluster| collect_rows(cluster).last().unwrap().0);
+    assert!(versions[1] > versions[0], "{versions:?}");
+    source.audit();
+}
+
+fn create_pair_with_feed() -> ClusterPair {
+    let mut pair = ClusterPair::new();
+    create_feed(&mut pair.source, FEED_NAME, &[TABLE], 1 << 20);
+    pair.replicate_transfer();
+    pair
+}
+
+fn start_forced_unfence(simulation: &mut Simulation) -> CallTicket<Result<bool, StandbyError>> {
+    simulation.restart_client(FENCE_CLIENT_INDEX, 0);
+    simulation
+        .start_client_call(FENCE_CLIENT_INDEX, async |client| remove_claimed_fence(&client).await)
+}
+
+fn run_forced_unfence(simulation: &mut Simulation) {
+    let ticket = start_forced_unfence(simulation);
+    assert!(simulation.wait_for_client_call(ticket).unwrap());
+}
+
+#[test]
+fn forced_unfence_after_a_switchover_acts_like_a_restore() {
+    let mut pair = create_pair_with_feed();
+    pair.switch_over().unwrap();
+    assert_unfence_reveals_loss(pair, run_forced_unfence);
+}
+
+#[test]
+fn interrupted_forced_unfence_of_an_unclaimed_fence_is_finished_only_by_a_repetition() {
+    for is_open in [false, true] {
+        let mut pair = create_pair_with_feed();
+        change_fence(&mut pair.source, true).unwrap();
+        pair.promote_standby();
+        assert_unfence_reveals_loss(pair, |source| {
+            let drop_count = intercept(source, Verdict::Drop, move |message| {
+                message.partition == PARTICIPANT
+                    && match get_standby_request(message) {
+                        Some(StandbyRequest::RemoveFence { .. }) => !is_open,
+                        request => matches!(request, Some(StandbyRequest::Complete)),
+                    }
+            });
+            start_forced_unfence(source);
+            assert!(source.run_until(LIVENESS_TIMEOUT, |_| drop_count.get() > 0));
+            source.run_for(to_millis(500));
+            source.restart_client(FENCE_CLIENT_INDEX, 0);
+            source.run_for(to_millis(100));
+            source.clear_filter();
+            let result = change_fence(source, false);
+            assert_eq!(matches!(result, Err(StandbyError::PartialFenceRemoval)), !is_open);
+            run_forced_unfence(source);
+        });
+    }
 }
 
 #[test]
