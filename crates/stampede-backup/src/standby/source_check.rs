@@ -14,7 +14,7 @@ use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionResponse;
 
 use super::fence::{check_successor, claim_fence, supports_claims};
-use super::{ClusterRoles, StandbyError, call_partition};
+use super::{ClusterRoles, StandbyError, call_partition, has_promotion_begun};
 use crate::cluster::run_with_timeout;
 use crate::error::create_response_error;
 
@@ -75,7 +75,7 @@ pub async fn check_source_for_promotion(
     is_source_stopped: bool,
 ) -> Result<SourceState, StandbyError> {
     let roles = ClusterRoles::fetch_roles(standby).await?;
-    let source_ids = [roles.find_source().ok_or(StandbyError::NotAStandby)?];
+    let source_id = roles.find_source().ok_or(StandbyError::NotAStandby)?;
     if roles.has_promotion_begun() {
         return Ok(SourceState::Irrelevant);
     }
@@ -86,11 +86,16 @@ pub async fn check_source_for_promotion(
     if let Some(other) = claimants.find(|&claimant| claimant != successor) {
         return Err(StandbyError::FenceClaimed(other));
     }
-    let (reports, is_advancing) =
-        tokio::join!(inspect_source(standby, source, &source_ids), is_cut_advancing(standby, cut));
-    let reports = reports?;
+    let (inspection, is_advancing) =
+        tokio::join!(inspect_source(standby, source), is_cut_advancing(standby, cut));
+    let (found_id, mut reports) = inspection?;
     check_successor(reports.iter().flatten(), successor)?;
     check_fenced(&reports)?;
+    if found_id != Some(source_id) {
+        // The fence of a cluster that has replaced the source proves nothing about the source.
+        claim_reported_fences(source.filter(|_| is_source_stopped), &reports, successor).await?;
+        reports.clear();
+    }
     if is_advancing? && !has_all_reports(&reports) {
         return Err(StandbyError::CutAdvances);
     }
@@ -105,11 +110,10 @@ pub async fn check_source_for_retirement(
     client: &Client,
     source: Option<&Client>,
 ) -> Result<SourceState, StandbyError> {
-    let source_ids = fetch_source_clusters(client).await?;
-    if source_ids.is_empty() {
+    if fetch_source_clusters(client).await?.is_empty() {
         return Ok(SourceState::Irrelevant);
     }
-    let reports = inspect_source(client, source, &source_ids).await?;
+    let (_, reports) = inspect_source(client, source).await?;
     check_fenced(&reports)?;
     // A server of the source runs, so an unavailable partition may return.
     if let Some(index) = reports.iter().position(Option::is_none) {
@@ -121,31 +125,38 @@ pub async fn check_source_for_retirement(
         .await
 }
 
-/// Returns the report of each partition of `source` that answers in time. The result is empty unless a server
-/// of one of `source_ids` answers. The timers are those of `client`.
+/// Returns the cluster at the addresses of `source`, and the report of each of its partitions that answers in time.
+/// It may be another successor of the source. The result is empty for the cluster of `client` and for a standby.
+/// The timers are those of `client`.
 async fn inspect_source(
     client: &Client,
     source: Option<&Client>,
-    source_ids: &[ClusterId],
-) -> Result<Vec<Option<RoleReport>>, StandbyError> {
-    let Some(source) = source else { return Ok(Vec::new()) };
+) -> Result<(Option<ClusterId>, Vec<Option<RoleReport>>), StandbyError> {
+    let Some(source) = source else { return Ok(Default::default()) };
+    let own_id = client.get_cluster_id().await?;
     let identify_source = async {
         match source.get_cluster_id().await {
-            Ok(id) if source_ids.contains(&id) => Ok(source.get_partition_count().await?),
-            // Another cluster has taken over the addresses, such as the promoted one.
-            Ok(_) => Ok(0),
-            Err(error) if error.code == ErrorCode::ClusterChanged => Ok(0),
+            Ok(id) if id == own_id => Ok(None),
+            Ok(id) => Ok(Some((id, source.get_partition_count().await?))),
+            Err(error) if error.code == ErrorCode::ClusterChanged => Ok(None),
             Err(error) => Err(error.into()),
         }
     };
-    let partition_count = query_source(client, identify_source).await?.unwrap_or(0);
+    let Some((id, partition_count)) = query_source(client, identify_source).await?.flatten() else {
+        return Ok(Default::default());
+    };
     let inspections = (0..partition_count).map(|partition| {
         query_source(
             client,
             call_partition(source, PartitionId(partition), &StandbyRequest::Inspect),
         )
     });
-    join_all(inspections).await.into_iter().collect()
+    let reports: Vec<_> = join_all(inspections).await.into_iter().collect::<Result<_, _>>()?;
+    let is_following = |report: &RoleReport| {
+        !has_promotion_begun(&report.role) && report.role.get_standby().is_some()
+    };
+    let is_standby = reports.iter().all(|report| report.as_ref().is_some_and(is_following));
+    Ok(if is_standby { Default::default() } else { (Some(id), reports) })
 }
 
 /// Returns the result of `query`, or `None` if the source is unavailable.

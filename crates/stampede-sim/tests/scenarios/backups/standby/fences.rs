@@ -282,6 +282,22 @@ fn retirement_is_refused_until_the_running_source_is_fenced() {
 }
 
 #[test]
+fn other_cluster_at_the_addresses_of_the_source_must_be_fenced_too() {
+    let mut pair = ClusterPair::new();
+    pair.kill_process();
+    pair.source = create_cluster(Options::new(3, 4));
+    let result = pair.promote_with_statement(true, true);
+    assert!(matches!(result, Err(StandbyError::SourceNotFenced(_))), "{result:?}");
+    change_fence(&mut pair.source, true).unwrap();
+    assert!(matches!(pair.promote_with_check(true), Err(StandbyError::SourceSilent)));
+    change_fence(&mut pair.source, false).unwrap();
+    pair.promote_standby();
+    assert!(matches!(pair.check_retirement(), Err(StandbyError::SourceNotFenced(_))));
+    change_fence(&mut pair.source, true).unwrap();
+    assert_eq!(pair.check_retirement().unwrap(), SourceState::Claimed);
+}
+
+#[test]
 fn source_at_cluster_version_1_refuses_a_switchover_and_stores_no_claim() {
     let mut options = Options::new(1, 4);
     options.settings.supported_versions.max = ClusterVersion::FIRST;

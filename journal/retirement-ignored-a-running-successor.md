@@ -1,0 +1,14 @@
+# `retire-source` took a running cluster for a silent one
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** A backup of cluster A was restored to replace A's successor B. `retire-source --source B` said that B did not answer, and succeeded. A key that B then committed was `aborted` in the restored cluster.
+`standby promote` had the same gap if a restore had replaced its source at the stored addresses.
+
+**Cause.** The check ignored every cluster that was not an ancestor.
+
+**Fix.** It ignores only the command's own cluster and a standby that still follows. For a promotion, the fence of another cluster does not replace `--source-stopped`.
+
+**Test.** `other_cluster_at_the_addresses_of_the_source_must_be_fenced_too`.
+
+**Cost.** An unrelated cluster with the source's name and addresses needs `--force`.
