@@ -82,7 +82,7 @@ pub struct SettleKey<'a> {
     pub sort_key: &'a [u8],
     /// For an undated key, at least the time since it was first sent.
     pub age_ms: Option<u64>,
-    /// An undated key stays closed for at least half of this time.
+    /// The result of [`to_stated_ttl_ms`], or the default. An undated key stays closed for at least half of this time.
     pub retention_ms: u64,
     /// Whether the caller or a generated name states the key's scope, or that it has none. Otherwise the
     /// request may have used another row, so the query fails unless a request wrote this one.

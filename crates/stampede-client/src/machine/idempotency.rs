@@ -78,8 +78,10 @@ impl KeyClaim {
         Self { source_tables, ..self }
     }
 
-    pub fn get_retention(&self) -> Duration {
-        self.retention
+    /// Returns the lifetime to ask for. The default leaves it to the servers, unless the key states it.
+    pub fn get_ttl_ms(&self) -> u64 {
+        let retention_ms = self.retention.as_millis() as u64;
+        self.key.retention.map_or(retention_ms, |_| to_stated_ttl_ms(retention_ms))
     }
 
     pub fn get_row_key(&self) -> RowKey<'_> {
@@ -124,9 +126,7 @@ impl KeyClaim {
     }
 
     fn append_row_insert(&self, transaction: &mut Transaction, row: &Row) {
-        let retention_ms = self.retention.as_millis() as u64;
-        let ttl_ms = self.key.retention.map_or(retention_ms, |_| to_stated_ttl_ms(retention_ms));
-        transaction.insert(self.get_row_key(), row).set_ttl_ms(ttl_ms);
+        transaction.insert(self.get_row_key(), row).set_ttl_ms(self.get_ttl_ms());
     }
 
     /// Removes the [refusal](IdempotencyKey::with_refusal) from the key, and returns its settlement.

@@ -133,7 +133,7 @@ impl<T> ClientMachine<T> {
             key: claim.get_row_key().key,
             sort_key: claim.get_row_key().sort_key,
             age_ms: age.and_then(|age| age.as_micros().div_ceil(1000).try_into().ok()),
-            retention_ms: claim.get_retention().as_millis() as u64,
+            retention_ms: claim.get_ttl_ms(),
             is_scope_stated: query.is_scope_stated,
         };
         let partition = PartitionId::from_key(request.key, partition_count);

@@ -125,7 +125,9 @@ fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<K
         // Its row was inserted above the floor, and it can have no other scope.
         Some(KeyDate::Generated(_)) => (Some(unix_ms), 0, Some(0)),
         Some(KeyDate::Uuid(date_ms)) => {
-            let is_known = stored_start_ms.is_none() && !is_expired(context, key)?;
+            // The row of a request was inserted above the floor, and has kept the key closed since.
+            let is_known =
+                stored_start_ms.is_none() && (is_from_request || !is_expired(context, key)?);
             let start_ms =
                 if is_known { get_uuid_start_ms(context, key, is_from_request) } else { u64::MAX };
             (Some(date_ms), start_ms, stored_start_ms)
@@ -195,7 +197,8 @@ fn close_key(
     is_dated: bool,
     period_start_ms: Option<u64>,
 ) -> Result<(), Error> {
-    let period_ms = get_closed_period_ms(query);
+    // A dated key lasts at least for the servers' retention, for which the default stands.
+    let period_ms = if is_dated { query.retention_ms.max(1) } else { get_closed_period_ms(query) };
     let needs_write = closed.is_none_or(|closed| {
         closed.expiry_ms.is_some_and(|expiry_ms| {
             period_start_ms.is_some()

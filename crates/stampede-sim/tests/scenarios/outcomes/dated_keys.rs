@@ -185,6 +185,29 @@ fn resend_at_any_time_around_the_end_of_the_retention_has_no_second_effect() {
 }
 
 #[test]
+fn failed_or_cancelled_uuid_is_aborted_for_its_stated_retention() {
+    let mut options = Options::new(1, 3);
+    options.settings.key_retention = 2 * SECOND;
+    let mut simulation = create_cluster(options);
+    let mut keys = Vec::new();
+    for retention in [HOUR, 24 * HOUR, 48 * HOUR] {
+        let [failed, cancelled] =
+            [(); 2].map(|()| create_uuid_key(&mut simulation).with_retention(retention));
+        let mut deletion = Transaction::new();
+        deletion.delete(("holds", &simulation.find_key(HOME))).if_exists(true);
+        let result = execute_with_key(&mut simulation, &deletion, &failed);
+        assert_eq!(result, Err(ErrorCode::ConditionFailed));
+        assert_eq!(get_status(&mut simulation, &cancelled), "aborted");
+        keys.extend([failed, cancelled]);
+    }
+    for _ in 0..2 {
+        simulation.run_for(10 * SECOND);
+        let statuses = Vec::from_iter(keys.iter().map(|key| get_status(&mut simulation, key)));
+        assert_eq!(statuses, ["aborted"; 6]);
+    }
+}
+
+#[test]
 fn short_retention_of_a_request_neither_shortens_its_key_nor_expires_others() {
     for create_key in KEY_FACTORIES {
         let mut simulation = create_cluster(Options::new(1, 3));
