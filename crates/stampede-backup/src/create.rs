@@ -31,6 +31,7 @@ pub async fn capture_backup(
         poll_interval: POLL_INTERVAL,
         tables: tables.to_vec(),
         is_resumable: false,
+        is_standby: false,
     };
     let mut stream = CaptureStream::connect(options, capture_options, None).await?;
     let mut assembler = FileAssembler::new(stream.get_cluster(), output)?;

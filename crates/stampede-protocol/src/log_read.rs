@@ -62,6 +62,9 @@ pub struct LogRead {
     pub min_timestamp: CommitTimestamp,
     /// The only tables whose rows are returned. If it is empty, all records are, which needs the admin token.
     pub tables: Vec<String>,
+    /// Whether the reader fills a standby. A partition whose fence is claimed refuses every other reader (R63).
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub is_standby: bool,
     /// Whether the reader keeps running and resumes after an interruption. No other reader takes its lease.
     #[serde(deserialize_with = "read_trailing_field")]
     pub is_resumable: bool,

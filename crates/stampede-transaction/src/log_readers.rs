@@ -69,6 +69,9 @@ pub(crate) fn handle_log_read(
 ) -> Result<(), Error> {
     let request: LogRead = decode_request(bytes, "log")?;
     check_table_selection(&request.tables, caller.client.principal)?;
+    if context.service.passive_role.is_some() && !request.is_standby {
+        crate::standby::check_unclaimed(context.primary.get_state())?;
+    }
     check_capacity(context)?;
     renew_lease(context, (caller.client.principal.get_precedence(), request.reader_id), &request)?;
     let mut record = load_record(context);

@@ -66,6 +66,18 @@ pub fn check_image_source(state: &PartitionState) -> Result<(), Error> {
     }
 }
 
+/// Refuses a backup or an export of `state` if a successor may have later commits.
+#[cold]
+pub(crate) fn check_unclaimed(state: &PartitionState) -> Result<(), Error> {
+    let record: RoleRecord = read_metadata(state, ROLE_GROUP).unwrap_or_default();
+    record.successor.map_or(Ok(()), |successor| {
+        let message = format!(
+            "the cluster is fenced, and its successor {successor} has the current data; use the addresses of that cluster"
+        );
+        Err(Error::new(ErrorCode::Unavailable, message))
+    })
+}
+
 /// Refuses `request` unless a partition with `role` answers it.
 #[cold]
 pub(crate) fn check_passive_request(

@@ -120,8 +120,12 @@ mod tests {
     const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
     fn create_cuts(lists: [&[(u64, u64)]; 2]) -> CertifiedCuts {
-        let options =
-            CaptureOptions { poll_interval: POLL_INTERVAL, tables: Vec::new(), is_resumable: true };
+        let options = CaptureOptions {
+            poll_interval: POLL_INTERVAL,
+            tables: Vec::new(),
+            is_resumable: true,
+            is_standby: false,
+        };
         let mut cuts = CertifiedCuts::new(2, &options);
         let to_cut = |&(timestamp, digest): &(u64, u64)| Cut {
             timestamp: CommitTimestamp(timestamp),

@@ -360,6 +360,7 @@ impl Capture {
             let Partition { index, confirmed_index, max_page_bytes, .. } = *partition;
             let request = LogRead {
                 reader_id: self.reader_id,
+                is_standby: self.options.is_standby,
                 after_index: index,
                 retained_index: if self.options.is_resumable { confirmed_index } else { index },
                 max_bytes: if self.is_paused { 0 } else { max_page_bytes },

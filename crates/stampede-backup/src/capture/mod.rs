@@ -34,6 +34,8 @@ pub struct CaptureOptions {
     pub tables: Vec<String>,
     /// Whether the servers keep the log until [`Capture::confirm_position`], and not only until it is read.
     pub is_resumable: bool,
+    /// Whether the capture fills a standby, and so also reads a cluster whose fence is claimed.
+    pub is_standby: bool,
 }
 
 /// The output of a capture. Records are concatenated

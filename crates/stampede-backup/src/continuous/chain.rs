@@ -119,8 +119,12 @@ impl ChainWriter {
         output: ChainOutput,
         end: Option<ChainEnd>,
     ) -> Result<Self, BackupError> {
-        let capture_options =
-            CaptureOptions { poll_interval: POLL_INTERVAL, tables: Vec::new(), is_resumable: true };
+        let capture_options = CaptureOptions {
+            poll_interval: POLL_INTERVAL,
+            tables: Vec::new(),
+            is_resumable: true,
+            is_standby: false,
+        };
         let resumed = end.as_ref().map(|end| (end.summary.cluster, end.position.clone()));
         let mut stream = CaptureStream::connect(options, capture_options, resumed).await?;
         let end = end.unwrap_or_else(|| ChainEnd {

@@ -9,7 +9,8 @@ use stampede_protocol::error::Error;
 use stampede_protocol::routing::ClusterInfo;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{StandbyBatch, StandbyError, StandbyWriter};
+use super::fence::check_successor;
+use super::{ClusterRoles, StandbyBatch, StandbyError, StandbyWriter};
 use crate::capture::{CaptureOptions, CaptureStream};
 
 /// How often each partition of the source is read. Each read costs the source CPU time, even without changes.
@@ -28,7 +29,7 @@ const MAX_SERVER_ADDRESS_COUNT: usize = 64;
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Copies the cluster of `source` to that of `standby`, until the promotion of the latter begins. It outlasts
-/// any outage of either.
+/// any outage of either, and fails once another cluster has claimed the fence of the source.
 pub async fn follow_source(
     source: &ClientOptions,
     standby: &ClientOptions,
@@ -62,7 +63,8 @@ async fn run_session(
     let cluster = fetch_cluster_info(&source_client).await?;
     let client = Client::connect(standby.clone()).await?;
     client.check_server_release("a standby").await?;
-    let (source_name, name) = (cluster.id.get_name(), client.get_cluster_id().await?.get_name());
+    let own_id = client.get_cluster_id().await?;
+    let (source_name, name) = (cluster.id.get_name(), own_id.get_name());
     if discards_backlogs {
         tracing::warn!("the standby is full; the partitions with a large backlog are copied again");
         StandbyWriter::claim_standby(client.clone(), cluster).await?.0.discard_backlogs().await?;
@@ -76,8 +78,12 @@ async fn run_session(
     }
     let image_count = position.partitions.iter().filter(|position| position.is_none()).count();
     tracing::info!("following cluster {}; {image_count} partitions need a full copy", cluster.id);
-    let options =
-        CaptureOptions { poll_interval: POLL_INTERVAL, tables: Vec::new(), is_resumable: true };
+    let options = CaptureOptions {
+        poll_interval: POLL_INTERVAL,
+        tables: Vec::new(),
+        is_resumable: true,
+        is_standby: true,
+    };
     let mut stream = CaptureStream::connect(source, options, Some((cluster, position))).await?;
     let mut next_batch = StandbyBatch::new(cluster.partition_count);
     let (mut last_cut, mut advanced_at, mut is_advancing) = (None, Instant::now(), false);
@@ -101,7 +107,15 @@ async fn run_session(
             }
         };
         let mut store = pin!(async {
-            let store_batch = writer.store_batch(&batch, &position);
+            let store_batch = async {
+                let cut = writer.store_batch(&batch, &position).await?;
+                // The standby has stored the claim, and so refuses a promotion. A forced unfence may have ended it.
+                if batch.has_cut() && writer.find_other_successor(own_id).is_some() {
+                    let roles = ClusterRoles::fetch_roles(&source_client).await?;
+                    check_successor(roles.0.iter(), own_id)?;
+                }
+                Ok::<_, StandbyError>(cut)
+            };
             tokio::join!(store_batch, sleep(BATCH_INTERVAL), refresh_addresses).0
         });
         let cut = loop {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use stampede_client::Client;
 use stampede_protocol::cluster_version::ClusterVersion;
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{ClusterId, PartitionId};
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::standby::{CaptureProgress, Claim, Role, RoleReport, Stage, StandbyRequest};
@@ -152,6 +152,11 @@ impl StandbyWriter {
                 call_partition(&self.client, ADDRESS_PARTITION, &request).await?.source_addresses;
         }
         Ok(())
+    }
+
+    /// Returns a cluster other than `own_id` whose claim of the source's fence the standby has applied.
+    pub fn find_other_successor(&self, own_id: ClusterId) -> Option<ClusterId> {
+        self.roles.0.iter().filter_map(|report| report.source_successor).find(|&id| id != own_id)
     }
 
     /// Makes `batch` durable, after whose events the capture is at `position`. Returns the cut at which the

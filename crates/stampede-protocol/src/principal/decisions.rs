@@ -180,6 +180,7 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
                 demands_cuts: _,
                 retained_index: _,
                 // The page holds only `tables`.
+                is_standby: _,
                 after_index: _,
                 max_bytes: _,
                 // As in an `Execute`.

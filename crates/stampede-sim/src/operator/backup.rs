@@ -252,7 +252,12 @@ fn create_capture(
     cluster_id: ClusterId,
     position: &ResumePosition,
 ) -> Capture {
-    let options =
-        CaptureOptions { poll_interval: POLL_INTERVAL, tables: Vec::new(), is_resumable: true };
+    // The driver also fills standbys.
+    let options = CaptureOptions {
+        poll_interval: POLL_INTERVAL,
+        tables: Vec::new(),
+        is_resumable: true,
+        is_standby: true,
+    };
     Capture::new(cluster_id, options, position, simulation.get_digest())
 }

@@ -99,3 +99,27 @@ async fn standby_is_promoted_without_its_source_and_then_switches_over_to_anothe
     assert_command_fails(&[&retirement[..], &[&source_flag]].concat(), "is not fenced").await;
     assert_eq!(read_counter(&second.connect().await, KEYS[0]).await, Ok(3));
 }
+
+#[tokio::test]
+async fn claimed_source_refuses_exports_and_ends_the_following_of_another_standby() {
+    let (source, standby, other) =
+        tokio::join!(TestCluster::start(), TestCluster::start(), TestCluster::start());
+    let [addresses, standby_addresses, other_addresses] =
+        [&source, &standby, &other].map(|cluster| cluster.get_addresses().join(","));
+    let _follower = spawn_follower(&addresses, &standby_addresses);
+    let mut other_follower = spawn_follower(&addresses, &other_addresses);
+    replicate_increments(&source, &other).await;
+    replicate_increments(&source, &standby).await;
+    let export = ["export", "--output", "-", "--table", "counters", "--cluster", &addresses];
+    run_standby_command(&source, &["fence"]).await;
+    assert_eq!(run_on_cluster(&source, &export[..5]).await.lines().count(), KEYS.len());
+
+    run_standby_command(&standby, &["switchover", "--source", &addresses]).await;
+    assert_command_fails(&export, "has the current data").await;
+    let whole_export = ["export", "--output", "-", "--cluster", &addresses];
+    assert_command_fails(&whole_export, "has the current data").await;
+    assert!(!other_follower.wait().await.unwrap().success());
+    drop(source);
+    let promote = ["standby", "promote", "--source-stopped", "--cluster", &other_addresses];
+    assert_command_fails(&promote, "has claimed").await;
+}
