@@ -55,7 +55,10 @@ enum StoredChain {
     Intact(ChainEnd),
     /// It has no manifest.
     Empty,
-    Damaged,
+    Damaged {
+        /// Whether its writer has found the damage, and has counted the gap.
+        is_reported: bool,
+    },
     /// Its deletion has begun.
     Deleted,
 }
@@ -161,11 +164,16 @@ impl Follower<'_> {
                 StoredChain::Deleted => {
                     _ = self.deletions.spawn(delete_chain(location.clone(), chain))
                 }
-                // No earlier chain can close the gap to a complete one.
-                StoredChain::Damaged if min_end < CommitTimestamp::MAX => {
-                    min_end = CommitTimestamp::ZERO
+                StoredChain::Damaged { is_reported } => {
+                    if is_last || !is_reported {
+                        self.metrics.recopied_count.inc();
+                    }
+                    // No earlier chain can close the gap to a complete one.
+                    if min_end < CommitTimestamp::MAX {
+                        min_end = CommitTimestamp::ZERO
+                    }
                 }
-                StoredChain::Empty | StoredChain::Damaged => {}
+                StoredChain::Empty => {}
             }
         }
         let wall_clock = CommitTimestamp::from_unix_time(get_unix_time());
@@ -353,12 +361,12 @@ async fn read_stored_chain(
     if location.has_marker(chain, Marker::Deleted).await? {
         return Ok((chain, StoredChain::Deleted));
     } else if location.has_marker(chain, Marker::Abandoned).await? {
-        return Ok((chain, StoredChain::Damaged));
+        return Ok((chain, StoredChain::Damaged { is_reported: true }));
     }
     match read_chain_end(&location, chain).await {
         Err(error @ BackupError::Damaged(_)) => {
             tracing::error!("{chain} cannot be continued: {error}");
-            Ok((chain, StoredChain::Damaged))
+            Ok((chain, StoredChain::Damaged { is_reported: false }))
         }
         end => Ok((chain, end?.map_or(StoredChain::Empty, StoredChain::Intact))),
     }

@@ -87,6 +87,22 @@ async fn restarts_behind_a_slow_and_failing_output_lose_no_checkout() {
 }
 
 #[tokio::test]
+async fn manifest_that_is_truncated_between_two_runs_is_counted_as_a_gap() {
+    let (source, backup) = (TestCluster::start().await, ContinuousBackup::new());
+    let metrics = Arc::default();
+    let steps = async {
+        wait_for_cut(&metrics).await;
+        wait_for_cut(&metrics).await;
+    };
+    follow_during(&source, &backup, &metrics, steps).await;
+    fs::write(Path::new(&backup.location).join("base-00000001/manifests/000000000001"), "")
+        .unwrap();
+    let metrics = Arc::default();
+    follow_during(&source, &backup, &metrics, wait_for_cut(&metrics)).await;
+    assert!(read_metric(&metrics, "recopied_partitions_total") > 0.0);
+}
+
+#[tokio::test]
 async fn lost_object_or_moved_directory_is_reported_and_replaced_by_a_new_base() {
     let source = TestCluster::start().await;
     source.connect().await.execute(&create_increment("boots")).await.unwrap();
