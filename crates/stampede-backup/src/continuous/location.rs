@@ -207,6 +207,16 @@ impl Location {
         };
         let mut chains = Vec::from_iter(names.iter().filter_map(parse_chain));
         chains.sort_unstable();
+        // The listing of some stores lags behind their writes.
+        while self.directory.is_none() {
+            let next_chain = Chain(chains.last().map_or(1, |last| last.0.saturating_add(1)));
+            if chains.last() == Some(&next_chain)
+                || !self.has_object(&next_chain.locate_manifest(0)).await?
+            {
+                break;
+            }
+            chains.push(next_chain);
+        }
         Ok(chains)
     }
 
@@ -285,9 +295,33 @@ impl Location {
             }
         }
         let sequences = self.stream_manifests(chain, start).await?;
-        sequences
+        let last_listed = sequences
             .try_fold(None, async |last: Option<u64>, sequence| Ok(last.max(Some(sequence))))
-            .await
+            .await?;
+        match self.directory {
+            Some(_) => Ok(last_listed),
+            None => self.find_unlisted_sequence(chain, last_listed).await,
+        }
+    }
+
+    /// Returns the last of the consecutive manifests after `last_sequence`, which a listing that lags has omitted,
+    /// or else `last_sequence`. The steps double and then halve, so a running writer cannot prolong the search.
+    async fn find_unlisted_sequence(
+        &self,
+        chain: Chain,
+        mut last_sequence: Option<u64>,
+    ) -> Result<Option<u64>, BackupError> {
+        let (mut step, mut has_upper_bound) = (1_u64, false);
+        while step > 0 {
+            let sequence = last_sequence.map_or(0, |last| last.saturating_add(step));
+            if self.has_object(&chain.locate_manifest(sequence)).await? {
+                last_sequence = Some(sequence);
+            } else {
+                has_upper_bound = true;
+            }
+            step = if has_upper_bound { step / 2 } else { step << 1 };
+        }
+        Ok(last_sequence)
     }
 
     /// Returns whether `chain` has changes that the manifests up to `last_sequence` do not list. Fails if they
@@ -429,6 +463,20 @@ mod tests {
             let path = Chain(1).locate_manifest(sequence);
             location.create_object(&path, &Object::encode(&[])).await.unwrap();
             assert_eq!(location.find_last_sequence(Chain(1)).await.unwrap(), Some(sequence));
+        }
+    }
+
+    #[tokio::test]
+    async fn reads_find_the_manifests_that_a_listing_omits() {
+        let location =
+            Location { store: Arc::new(object_store::memory::InMemory::new()), directory: None };
+        for sequence in 0..40 {
+            let path = Chain(1).locate_manifest(sequence);
+            location.create_object(&path, &Object::encode(&[])).await.unwrap();
+            for last_listed in (0..=sequence).map(Some).chain([None]) {
+                let found = location.find_unlisted_sequence(Chain(1), last_listed).await.unwrap();
+                assert_eq!(found, Some(sequence), "last_listed is {last_listed:?}");
+            }
         }
     }
 
