@@ -48,9 +48,10 @@ impl KeyClaim {
         validate_key_length("idempotency_key", &key.name)?;
         if let Some(scope) = key.get_scope().filter(|scope| !scope.is_empty()) {
             validate_key_length("key_scope", scope)?;
-            if GeneratedKey::parse_name(&key.name).is_some_and(|own| own.scope != Some(scope)) {
+            // Release 0.2 refuses this for an extended name too, and would call a commit aborted.
+            if GeneratedKey::parse_layout(&key.name).is_some_and(|own| own.scope != Some(scope)) {
                 let message = format!(
-                    "key_scope {} is not the scope with which idempotency_key {} was generated; omit it",
+                    "key_scope {} is not the scope in the name of idempotency_key {}; omit it",
                     quote_bytes(scope),
                     quote_bytes(&key.name)
                 );

@@ -174,9 +174,12 @@ fn key_that_extends_an_expired_generated_key_is_undated() {
     for order_id in order_ids {
         assert_eq!(execute_deposit(&mut simulation, &order_id), Err(ErrorCode::KeyExpired));
         let key = IdempotencyKey::new(format!("{order_id}:refund"));
-        assert_eq!(execute_deposit(&mut simulation, &key.clone().with_scope("ada")), Ok(false));
+        // Release 0.2 refuses this scope, so a commit under it would be called aborted by a resend there.
+        let result = execute_deposit(&mut simulation, &key.clone().with_scope("ada"));
+        assert_eq!(result, Err(ErrorCode::InvalidRequest));
+        assert_eq!(execute_deposit(&mut simulation, &key), Ok(false));
         // A client of release 0.2 states that such a key has no other scope.
-        for key in [key.clone().with_scope("ada"), key.with_scope("")] {
+        for key in [key.clone(), key.with_scope("")] {
             assert_eq!(execute_deposit(&mut simulation, &key), Ok(true));
             assert_eq!(query_key(&mut simulation, &key), Ok(Status::Committed));
         }
