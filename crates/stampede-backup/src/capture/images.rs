@@ -31,6 +31,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// The silence after which a copy that should have further entries counts as cut off from its primary.
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a copy that cannot be reached is awaited, if no other one has the needed entries. An image leaves a gap.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One partition's need for a stream.
 #[derive(Default)]
@@ -39,6 +41,8 @@ struct Fetch {
     resume_index: Option<LogIndex>,
     /// The number of streams that have failed to deliver the log, or the maximum once an image has begun.
     resume_failure_count: usize,
+    /// Until then the attempts to resume start over, because a source was unreachable and may be restarting.
+    resume_deadline: Option<Timestamp>,
     /// The sources that have failed, the latest last.
     failed_servers: Vec<ServerId>,
     /// The earliest time at which it gets a source, unless it has one.
@@ -204,6 +208,9 @@ impl ImageStreams {
         let partitions = Vec::from_iter(streams.map(|(id, _)| id).chain(queued.map(|(&id, _)| id)));
         self.sources.remove(&server);
         for partition in partitions {
+            if let Some(fetch) = self.fetches.get_mut(&partition) {
+                fetch.resume_deadline.get_or_insert(self.now + RESUME_TIMEOUT);
+            }
             self.record_failure(partition, server, error.clone());
         }
     }
@@ -293,11 +300,16 @@ impl ImageStreams {
     fn record_failure(&mut self, partition: PartitionId, server: ServerId, error: Error) {
         let fetch = self.fetches.get_mut(&partition).expect("each stream has a fetch");
         let is_image = fetch.resume_index.is_none() || fetch.resume_failure_count > REPLICA_COUNT;
-        fetch.resume_failure_count = fetch.resume_failure_count.saturating_add(1);
+        let starts_over = !is_image
+            && fetch.resume_failure_count == REPLICA_COUNT
+            && fetch.resume_deadline > Some(self.now);
+        fetch.resume_failure_count =
+            if starts_over { 0 } else { fetch.resume_failure_count.saturating_add(1) };
         fetch.failed_servers.retain(|&failed| failed != server);
         fetch.failed_servers.push(server);
         fetch.queued_server = None;
-        fetch.assign_at = Some(if is_image { self.now + RETRY_DELAY } else { self.now });
+        fetch.assign_at =
+            Some(if is_image || starts_over { self.now + RETRY_DELAY } else { self.now });
         if is_image {
             self.failures.push_back(CaptureFailure { partition, is_image, error });
         }
@@ -325,4 +337,46 @@ fn choose_source(
         (failure_index, route.primary == Some(*server), tie_breaker)
     };
     route.replicas.iter().copied().min_by_key(get_cost)
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_protocol::routing::ServerInfo;
+
+    use super::*;
+
+    /// Fails every attempt to resume, and returns the time until the first image starts.
+    fn measure_resume_duration(unreachable_server: Option<ServerId>) -> Duration {
+        let (mut streams, partition) = (ImageStreams::new(Vec::new(), 1), PartitionId(0));
+        let servers = [1, 2, 3].map(ServerId);
+        let route = Route { replicas: servers.into_iter().collect(), ..Route::default() };
+        streams.routing.routes = vec![route; 2];
+        streams
+            .routing
+            .servers
+            .extend(servers.map(|id| (id, ServerInfo { id, ..ServerInfo::default() })));
+        streams.request_stream(partition, Some(7));
+        let error = create_unavailable_error("the attempt has failed");
+        for elapsed in (0..1000).map(|step| step * Duration::from_millis(10)) {
+            streams.handle_time(Timestamp::default() + elapsed);
+            match streams.streams.get(&partition) {
+                Some(stream) if stream.is_in_pass => return elapsed,
+                Some(&Stream { server, .. }) if Some(server) == unreachable_server => {
+                    streams.handle_source_failure(server, &error)
+                }
+                _ => streams.fail_stream(partition, error.clone()),
+            }
+        }
+        panic!("no image has started");
+    }
+
+    #[test]
+    fn image_waits_for_an_unreachable_copy_but_not_after_all_have_refused() {
+        assert!(measure_resume_duration(None) < RETRY_DELAY);
+        let duration = measure_resume_duration(Some(ServerId(2)));
+        assert!(
+            (RESUME_TIMEOUT..RESUME_TIMEOUT + 2 * RETRY_DELAY).contains(&duration),
+            "{duration:?}"
+        );
+    }
 }
