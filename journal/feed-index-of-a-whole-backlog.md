@@ -16,7 +16,9 @@ add the late changes that sort into the window, and sum up what the others have 
 | Store the rows of a window when it is built | Not built: that takes one long turn, and the retention would void the window with each drop |
 
 **Tests.** `small_pages_of_a_long_backlog_equal_one_large_page` compares windows with the path for short backlogs, beside late additions, large rows and live writes.
+It fails without the reset of the tails, without the versions of omitted additions, and without their copies of large rows.
 `index_of_a_long_backlog_holds_a_fraction_of_its_rows` checks the size.
 
-**Cost.** Catching up scans each change about 32 times, which is far cheaper than indexing it. Above 512 MiB in one partition the window stops growing, so that count rises with the backlog.
+**Cost.** Catching up scans each change about 32 times. With debug servers on a busy machine, a consumer received 2.0 million of the inserts and 2.3 million of the additions in 40 s.
+The rate of a release build was not measured. Above 512 MiB in one partition the window stops growing, so that count rises with the backlog.
 The indexes of one feed still take up to a fifth of its backlog, and 110 MiB in one partition.
