@@ -181,7 +181,7 @@ def run_soak(cluster: Cluster, servers: list[Server], bench_arguments: list[str]
             if generator.poll() is not None:
                 break
             print(f"{time.time() - start_time:.0f} s: {describe_memory(cluster)}", flush=True)
-    print(run_shell("cat a/*.jsonl | stampede import --format jsonl -"))
+    print(run_shell("cat a/*.jsonl | stampede import --format jsonl --keep-keys -"))
     print(run_shell(f"{sale} --step audit --result audit >&2; stampede bench merge run audit"))
 
 
