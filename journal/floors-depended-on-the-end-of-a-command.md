@@ -13,7 +13,7 @@
 
 - The entry that opens a partition already held the command's time, and now also holds the generation of a restore or promotion. The primary derives both floors from it before it
   serves (`opening.rs`), so the last steps only end the uncertain generations and cover the command's own duration.
-- That time is the median of the command and all servers, also for an import. A clock before the source's last commit does not count, unless all are.
+- That time is the median of the command and all servers, also for an import. A clock that is over 6 s before the last commit of the source or the survivor does not count, unless all are.
 - A primary whose clock was over a day behind silently lowered a stated floor. It now refuses it, and so does `retire-source`.
 - The partition keeps a record until the command's last request. A repeated `restore` or `recover --accept-data-loss` finishes whatever has that record.
 

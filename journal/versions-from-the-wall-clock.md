@@ -82,3 +82,21 @@ A feed position holds the first index of the last data loss without its low 22 b
 
 This adds 4.7 s to each restore and lossy recovery. It still needs a correct median clock, and does not order two commands that run concurrently.
 The test is `consecutive_restores_and_lossy_recoveries_get_increasing_eras`.
+
+## The admitted limits, examined for 0.3.0
+
+**A recovery of a restored partition reused versions.** A scenario confirmed it: with all clocks behind, the version clock pointed into the lost indexes. The surviving copies show their last commit time, which no correct
+clock precedes by over 6 s. Such clocks no longer count for the median, and if all are that far behind, the recovery takes its fixed skip. The test is
+`recovery_of_a_promoted_partition_reuses_no_version_although_all_clocks_are_behind`.
+
+What remains needs most clocks to be behind, but not behind the surviving copy, and that copy to be so old that the lost log has passed the version clock of that time. The command then has exactly the input of a correct
+recovery at that earlier time, which must not skip further, [as shown above](#a-second-restore-after-a-recovery-of-the-first).
+
+**Commands that share an era.** These were examined on paper. Within one era, positions are in the order of their commit times.
+
+| Case | Result |
+|---|---|
+| A promotion just after a restore of the same source, or two concurrent restores | They are two clusters. With correct clocks, each change of one that follows a change of the other has a later time, and an era that is at least as high unless the commands overlapped. Overlapping commands share no information, so nothing can order them. The manual tells a consumer that moves between such clusters to forget its positions |
+| Two concurrent lossy recoveries of one partition | If they share a server, one election wins. Otherwise they conflict (R22), and the recovery that resolves this starts 2^22 indexes above every copy that it sees, and waits for a later era than that of both commands |
+| A wrong median | One clock cannot cause it. Most clocks that are behind the source's last commit are now ignored, if any other is left. Beyond that, no input tells a second command from the first |
+| Equal guards of two receipts | Two commands must continue one log within 0.26 s, and draw the same one of 2^18 indexes. A wider jitter lengthens every restore by twice as much |

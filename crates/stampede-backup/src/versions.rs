@@ -20,7 +20,7 @@ use stampede_protocol::feed::MIN_DATA_LOSS_INDEX_GAP;
 use stampede_protocol::id::{ClusterId, LogIndex};
 use stampede_protocol::recovery::{ForcedQuorum, RestoreMetadata};
 
-pub(crate) use self::clock::fetch_median_time;
+pub(crate) use self::clock::{fetch_median_time, is_plausible_time};
 
 /// Trusted disks lose entries only if one was rolled back. At 100,000 a second, this is 12 hours.
 const TRUSTED_SKIPPED_COUNT: Range<u64> = 1 << 32..1 << 33;

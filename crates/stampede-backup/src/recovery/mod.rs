@@ -195,8 +195,11 @@ pub async fn force_recovery(
     if is_lossy {
         skip_lost_generations(client).await?;
     }
+    let commit_times =
+        plans.iter().filter_map(|plan| Some(plan.continuation.as_ref()?.last_commit_time));
+    let source_time = commit_times.max().unwrap_or_default();
     let unix_time =
-        wait_for_version_clocks(plans, fetch_median_time(client, Duration::ZERO).await?).await;
+        wait_for_version_clocks(plans, fetch_median_time(client, source_time).await?).await;
     // The system partition has no feed positions.
     if is_lossy && plans.iter().any(|plan| plan.partition != PartitionId::SYSTEM) {
         wait_for_next_era().await;
@@ -223,7 +226,7 @@ pub async fn force_recovery(
                 .filter(|plan| plan.continuation.is_some() && plan.partition != PartitionId::SYSTEM)
                 .map(|plan| plan.partition),
         );
-        finish_new_lineage(client, &recovered, Duration::ZERO).await.ok();
+        finish_new_lineage(client, &recovered, source_time).await.ok();
     }
     Ok(outcome)
 }

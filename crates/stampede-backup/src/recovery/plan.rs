@@ -11,7 +11,7 @@ use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::recovery::{ForcedElection, ForcedQuorum, RecoveryId, ReplicaStatus};
 use stampede_protocol::routing::ServerInfo;
 
-use crate::versions::choose_recovery_index;
+use crate::versions::{choose_recovery_index, is_plausible_time};
 
 /// What a partition without a primary needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -62,6 +62,9 @@ pub struct Continuation {
     /// The highest [`ReplicaStatus::version_clock_offset`].
     #[serde(skip)]
     pub version_clock_offset: Option<u64>,
+    /// The highest [`ReplicaStatus::max_timestamp`], as a Unix time.
+    #[serde(skip)]
+    pub last_commit_time: Duration,
     /// The recoveries that a replica knows of.
     pub known_recoveries: BTreeSet<RecoveryId>,
     /// The copies from recoveries that the newest copy does not know of.
@@ -96,6 +99,7 @@ impl PartitionPlan {
             max_lineage,
             max_index,
             version_clock_offset,
+            last_commit_time,
             known_recoveries,
             ..
         } = self.continuation.as_ref()?;
@@ -109,10 +113,13 @@ impl PartitionPlan {
             },
             _ => ForcedQuorum::TrustedDisks(voters[..].into()),
         };
+        // At a time before the surviving commits, the version clock may point into the lost ones.
+        let version_clock_offset =
+            version_clock_offset.filter(|_| is_plausible_time(unix_time, *last_commit_time));
         Some(ForcedElection {
             first_index: choose_recovery_index(
                 *max_index,
-                *version_clock_offset,
+                version_clock_offset,
                 &quorum,
                 unix_time,
                 rng,
@@ -196,6 +203,9 @@ pub fn plan_partition(
             .values()
             .filter_map(|replica| replica.version_clock_offset)
             .max(),
+        last_commit_time: Duration::from_micros(
+            replicas.values().map(|replica| replica.max_timestamp).max()?.to_unix_us(),
+        ),
         known_recoveries: known_recoveries.collect(),
         conflicting_copies,
     };

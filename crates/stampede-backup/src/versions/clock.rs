@@ -7,13 +7,14 @@ use futures_util::stream::FuturesUnordered;
 use stampede_client::{Client, Target};
 use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW;
 
 use crate::cluster::{inspect_replica, run_with_timeout};
 
 const MAX_SERVER_COUNT: usize = 64;
 /// The timeout starts with this number of clocks, which outvote a wrong one.
 const MIN_CLOCK_COUNT: usize = 3;
+/// Exceeds the lead that a client's timestamp, or the ceiling of a crashed server, can give a commit time.
+const MAX_COMMIT_TIME_LEAD: Duration = Duration::from_secs(6);
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the median of the clocks of this process and of the servers that answer. `source_time` is a commit time of
@@ -45,9 +46,14 @@ pub(crate) async fn fetch_median_time(
 /// A clock before `source_time` is wrong, however many agree with it. If all are, `source_time` is wrong instead.
 fn select_median_time(mut times: Vec<Duration>, source_time: Duration) -> Duration {
     times.sort_unstable();
-    let is_plausible = |&time: &Duration| time + MAX_KEY_CLOCK_SKEW >= source_time;
-    let times = &times[times.iter().position(is_plausible).unwrap_or(0)..];
+    let first_index = times.iter().position(|&time| is_plausible_time(time, source_time));
+    let times = &times[first_index.unwrap_or(0)..];
     times[times.len() / 2]
+}
+
+/// Returns whether a correct clock can show `unix_time` after a commit at `commit_time`.
+pub(crate) fn is_plausible_time(unix_time: Duration, commit_time: Duration) -> bool {
+    unix_time + MAX_COMMIT_TIME_LEAD >= commit_time
 }
 
 #[cfg(test)]

@@ -1,5 +1,7 @@
 //! The floors of a promoted partition follow from the entry that opens it (R33).
 
+use stampede_backup::recovery::{Remedy, plan_partition};
+
 use super::*;
 
 #[test]
@@ -16,7 +18,7 @@ fn lost_ids_are_expired_although_all_servers_restart_before_the_partitions_open(
             matches!(get_standby_request(message), Some(StandbyRequest::Open(_)))
         });
         let ticket = start_promotion(standby);
-        wait_for_count(standby, &open_count, 1);
+        standby.wait_until("the command opens a partition", |_| open_count.get() > 0);
         standby.list_servers().into_iter().for_each(|server| standby.restart_server(server));
         // No server learns the generation from the planner again.
         intercept(standby, Verdict::Drop, |message| message.partition == PartitionId::SYSTEM);
@@ -61,4 +63,38 @@ fn lost_uuid_never_commits_after_a_promotion_with_slow_clocks_that_ends_at_the_o
     set_clocks(standby, 0);
     standby.restart_client(1, 0);
     assert_eq!(execute_deposit(standby, &key), Err(ErrorCode::KeyExpired));
+}
+
+#[test]
+fn recovery_of_a_promoted_partition_reuses_no_version_although_all_clocks_are_behind() {
+    let mut pair = ClusterPair::new();
+    pair.kill_process();
+    pair.promote_standby();
+    let (simulation, mut lost_index) = (&mut pair.standby, 0);
+    let promotion_time = to_millis(simulation.get_wall_clock_us() / 1000);
+    simulation.restart_client(1, 0);
+    simulation.run_for(to_millis(30_000));
+    simulation.execute(1, &create_deposit(simulation, &[HOME])).unwrap();
+    simulation.run_for(to_millis(1000));
+    let [survivor, lost_servers @ ..] = simulation.get_members(HOME);
+    for server in lost_servers {
+        lost_index =
+            lost_index.max(simulation.get_replica_status(server, HOME).unwrap().last.index);
+        simulation.kill_server(server);
+    }
+    simulation.run_for(to_millis(2000));
+    let inspect = |server| Some((server, simulation.get_replica_status(server, HOME)?));
+    let replicas = simulation.list_servers().into_iter().filter_map(inspect).collect();
+    let plan = plan_partition(HOME, &replicas, &Default::default()).unwrap();
+    assert_eq!(
+        (plan.remedy, plan.continuation.as_ref().unwrap().server),
+        (Remedy::AcceptDataLoss, survivor)
+    );
+    // Entries or an earlier recovery may have taken the lost log up to the version clock.
+    lost_index += 30_000_000;
+    for age_ms in (0..24_000).step_by(1000) {
+        let election = plan
+            .create_election(promotion_time + to_millis(age_ms), &mut SmallRng::seed_from_u64(1));
+        assert!(election.unwrap().first_index > lost_index, "age_ms {age_ms}");
+    }
 }
