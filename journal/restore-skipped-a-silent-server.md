@@ -6,8 +6,10 @@
 
 **Fix.** The planner's snapshot holds the last capacity that each server has reported, and the command checks a silent server against that.
 
-**Limit.** A planner that was elected after the server fell silent has no report, so no running process knows the limit. Refusing every such restore was rejected: an interrupted one could not be completed after the loss of a server.
-So was refusing only a new one: it would keep a shop down while any of three servers is, although servers usually have equal limits, and an exceeded one loses no row.
-A fix needs the limits in the planner's replicated state, which changes its format. `restore_skips_silent_planner.py` shows the case.
+A planner that was elected after the server fell silent had no such report. So from cluster version 2 it logs each capacity, and again whenever that has changed by a sixteenth.
 
-**Test.** `restore_checks_the_last_reported_limit_of_a_silent_server`. **Cost.** A few bytes for each server in a status.
+**Rejected.** Refusing every restore beside a silent server: an interrupted one could not be completed after the loss of a server, and a shop would stay down while any of three servers is.
+
+**Limit.** Nothing is known of a server that has never reported.
+
+**Test.** `restore_checks_the_last_reported_limit_of_a_silent_server` and `next_planner_knows_the_capacity_of_its_silent_predecessor`. **Cost.** A few bytes for each server in a status, and one record for each.

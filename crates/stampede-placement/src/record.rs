@@ -6,6 +6,7 @@ use stampede_protocol::admin::status::MoveReason;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::read_trailing_field;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
+use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::routing::{Route, ServerInfo};
 
 /// The key of a [`Record`].
@@ -16,16 +17,27 @@ pub(crate) enum Subject {
     Route(PartitionId),
     Placement(PartitionId),
     Outage(ServerId),
+    Capacity(ServerId),
 }
 
 /// The value of a record. A `sequence` is the table version at which the record last changed.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
     Cluster(ClusterRecord),
-    Server { sequence: u64, info: ServerInfo, mode: ServerMode },
-    Route { sequence: u64, partition: PartitionId, route: Route },
+    Server {
+        sequence: u64,
+        info: ServerInfo,
+        mode: ServerMode,
+    },
+    Route {
+        sequence: u64,
+        partition: PartitionId,
+        route: Route,
+    },
     Placement(PartitionId, Placement),
     Outage(ServerId, Outage),
+    /// A recent capacity of the server. It needs [`ClusterVersion::SECOND`].
+    Capacity(ServerId, Option<(u64, GrowthLimit)>),
 }
 
 /// What the next planner cannot learn from reports, because the server sends none.

@@ -61,6 +61,7 @@ pub(crate) fn record_server(cluster: &mut Cluster, report: &ServerReport) -> boo
     let is_successor = server.incarnation != Some(report.incarnation)
         && server.totals.replica_count == 0
         && cluster.record_takeover(&report.info);
+    cluster.log_capacity(report);
     let server = cluster.get_server_mut(id);
     record_process(server, report, now);
     let mut mode = server.mode;

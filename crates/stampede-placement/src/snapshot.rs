@@ -47,7 +47,9 @@ pub(crate) fn take_snapshot(
                 .loading_servers
                 .extend(server.load_progress.map(|progress| (info.id, progress)));
         }
-        snapshot.capacities.extend(server.capacity.map(|capacity| (info.id, capacity)));
+        snapshot
+            .capacities
+            .extend(server.capacity.or(server.logged_capacity).map(|capacity| (info.id, capacity)));
         snapshot.servers.push(ServerSnapshot { info, state, workers });
     }
     let is_from_running_server = |report: &&PartitionReport| {

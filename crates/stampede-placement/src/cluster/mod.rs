@@ -12,6 +12,7 @@ use std::time::Duration;
 use stampede_protocol::admin::layout::compute_zone_limit;
 use stampede_protocol::admin::status::MoveReason;
 use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_protocol::control::ServerReport;
 use stampede_protocol::control::{TableUpdate, TableVersion};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::routing::{RoutingTable, ServerInfo};
@@ -26,6 +27,8 @@ use crate::record::{ClusterRecord, Outage, Record, ServerMode, Subject};
 pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_millis(3500);
 /// Added to the size of each copy when copies are spread, so that small ones are spread by count.
 pub(crate) const BASE_WEIGHT: i64 = 64 << 20;
+/// A capacity varies with the free space and the buffers, so its record may be off by this part.
+const CAPACITY_TOLERANCE_DIVISOR: u64 = 16;
 
 /// The servers and the partitions.
 #[derive(Default)]
@@ -89,6 +92,7 @@ impl Cluster {
             Record::Placement(partition, placement) => {
                 self.update_partition(partition, |partition| partition.placement = placement);
             }
+            Record::Capacity(id, capacity) => self.get_server_mut(id).logged_capacity = capacity,
             Record::Outage(id, outage) => {
                 let server = self.get_server_mut(id);
                 (server.logged_outage, server.successor) = (outage, outage.successor);
@@ -190,6 +194,19 @@ impl Cluster {
             if std::mem::replace(&mut server.logged_outage, outage) != outage {
                 self.changed.insert(Subject::Outage(id));
             }
+        }
+    }
+
+    /// Marks the record of the capacity in `report` if that has changed much. A later planner may get no report.
+    pub fn log_capacity(&mut self, report: &ServerReport) {
+        let (id, (max_bytes, _)) = (report.info.id, report.capacity);
+        let Some(server) = self.servers.get_mut(&id) else { return };
+        let is_current = (server.logged_capacity).is_some_and(|(bytes, _)| {
+            bytes.abs_diff(max_bytes) <= bytes / CAPACITY_TOLERANCE_DIVISOR
+        });
+        if !is_current && report.versions.active >= ClusterVersion::SECOND {
+            server.logged_capacity = Some(report.capacity);
+            self.changed.insert(Subject::Capacity(id));
         }
     }
 
@@ -322,6 +339,7 @@ impl Cluster {
                     Record::Placement(id, self.get_partition(id).placement.clone())
                 }
                 Subject::Outage(id) => Record::Outage(id, self.servers[&id].logged_outage),
+                Subject::Capacity(id) => Record::Capacity(id, self.servers[&id].logged_capacity),
             };
             write(subject, record);
         }
@@ -347,7 +365,10 @@ impl Cluster {
                 Subject::Route(id) => {
                     update.routes.push((id, self.get_partition(id).route.clone()))
                 }
-                Subject::Cluster | Subject::Placement(_) | Subject::Outage(_) => {}
+                Subject::Cluster
+                | Subject::Placement(_)
+                | Subject::Outage(_)
+                | Subject::Capacity(_) => {}
             }
         }
         update

@@ -46,6 +46,8 @@ pub(crate) struct Server {
     pub up_since: Timestamp,
     /// [`ServerReport::capacity`](stampede_protocol::control::ServerReport::capacity), once known.
     pub capacity: Option<(u64, GrowthLimit)>,
+    /// The capacity in its record, which is all that a planner knows of a silent server.
+    pub logged_capacity: Option<(u64, GrowthLimit)>,
     /// At its limit, it gives copies away down to this size of its data before its next report.
     pub relief_target_bytes: i64,
     pub workers: Vec<WorkerLoad>,

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use stampede_core::Resources;
 use stampede_protocol::admin::PlannerRequest;
-use stampede_protocol::id::ServerId;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_sim::{Options, Simulation};
 
 use super::count_replicas;
+use crate::support::{create_cluster, to_millis, wait_for_new_primary};
 
 fn create_filled_cluster(server_count: usize, partition_bytes: usize) -> Simulation {
     let mut simulation =
@@ -121,4 +122,16 @@ fn servers_of_a_small_zone_share_its_copies() {
     let move_count = simulation.count_marks("joint configuration entered");
     simulation.run_for(Duration::from_secs(30));
     assert_eq!(simulation.count_marks("joint configuration entered"), move_count);
+}
+
+#[test]
+fn next_planner_knows_the_capacity_of_its_silent_predecessor() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.run_for(to_millis(2000));
+    let [planner, ..] = simulation.get_members(PartitionId::SYSTEM);
+    simulation.pause_server(planner);
+    wait_for_new_primary(&mut simulation, PartitionId::SYSTEM, planner);
+    let ticket =
+        simulation.start_client_call(1, async |client| client.fetch_reported_capacities().await);
+    assert!(simulation.wait_for_client_call(ticket).unwrap().contains_key(&planner));
 }
