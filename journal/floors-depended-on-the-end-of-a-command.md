@@ -22,6 +22,9 @@ The simulator's operator had a clock 21 years ahead of its servers, which no flo
 **Tests.** `standby::floors`, `lossy_recovery_dates_its_floor_by_the_command_and_not_by_the_survivor`, `primary_whose_clock_is_days_behind_refuses_a_floor_instead_of_lowering_it`, and the two
 `..._is_finished_by_a_repetition` on real processes.
 
+**A regression.** Servers briefly reported their [agreed time](agreed-time.md) to commands. Two servers that disagree both adopt the earlier clock, which so outvoted the command, and the survivor's script failed again.
+They report their host's clock (`clock_that_two_servers_have_adopted_counts_once_for_the_floor_of_a_command`).
+
 **Rejected.** If each primary ended its uncertain generations by itself, the next to open would start two higher, and a restore of 4,096 partitions would age all keys by days.
 
 **Cost.** One record and one request for each partition. The record needs cluster version 2, so before `upgrade finalize` a repetition does not take the last steps. A silent server delays each of an import's

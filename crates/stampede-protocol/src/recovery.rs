@@ -200,7 +200,8 @@ pub struct ReplicaStatus {
     /// The forced recoveries behind the log.
     #[serde(deserialize_with = "read_trailing_field")]
     pub recovery_history: RecoveryHistory,
-    /// The wall clock of the server, if it reports one.
+    /// The wall clock of the server's host, if it reports one. With the agreed time (R70), one clock could get
+    /// several votes in a command's median.
     #[serde(deserialize_with = "read_trailing_field")]
     pub unix_time: Option<Duration>,
     /// The first log index of the last restore, minus its Unix time in microseconds.

@@ -114,6 +114,8 @@ impl<'a> ReplicaInspector<'a> {
     /// Returns the state of this replica, whatever its role.
     pub fn get_status(self) -> ReplicaStatus {
         let copy = &self.replica.copy;
+        let turn = self.view.turn;
+        let clock_reading = turn.agreed_clock.create_reading(turn.now, &turn.settings);
         ReplicaStatus {
             member: self.view.turn.member,
             epoch: copy.get_epoch(),
@@ -134,7 +136,7 @@ impl<'a> ReplicaInspector<'a> {
             max_timestamp: copy.state.get_max_timestamp(),
             may_be_left_out: self.replica.consensus.timer.may_be_left_out(copy),
             recovery_history: copy.read_recovery_history(),
-            unix_time: Some(self.view.turn.unix_time),
+            unix_time: Some(Duration::from_micros(clock_reading.host_us as u64)),
         }
     }
 

@@ -566,3 +566,27 @@ fn primary_whose_clock_is_days_behind_refuses_a_floor_instead_of_lowering_it() {
     assert_eq!(result.map(drop).map_err(|error| error.code), Err(ErrorCode::InvalidRequest));
     settle_new_keys(&mut simulation, create_uuid_key);
 }
+
+#[test]
+fn clock_that_two_servers_have_adopted_counts_once_for_the_floor_of_a_command() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let [slow, correct, lost] = simulation.get_members(HOME);
+    simulation.kill_server(lost);
+    simulation.kill_server(correct);
+    simulation.step_wall_clock(slow, -HOUR_US);
+    simulation.restart_server(slow);
+    simulation.restart_server(correct);
+    simulation.run_for(2 * SECOND);
+    for partition in [PartitionId::SYSTEM, HOME] {
+        recover_partition(&mut simulation, partition, &[slow, correct], Remedy::TrustDisks);
+    }
+    simulation.run_for(2 * SECOND);
+    let key = create_uuid_key(&mut simulation);
+    let ticket = simulation.start_client_call(0, async |client| {
+        stampede_backup::record_key_loss(&client, [HOME].into_iter()).await
+    });
+    simulation.wait_for_client_call(ticket).unwrap();
+    simulation.step_wall_clock(slow, 0);
+    simulation.run_for(2 * SECOND);
+    assert_expired(&mut simulation, &key);
+}
