@@ -221,3 +221,28 @@ fn failed_participant_of_a_feed_delays_other_commits_by_twice_the_clock_offset()
     let latency = simulation.get_time() - start;
     assert!((to_millis(15)..to_millis(25)).contains(&latency), "latency={latency:?}");
 }
+
+/// The successor lacks the raised clock, and the clocks differ by more than the failover takes.
+#[test]
+#[should_panic(expected = "the feed inverts the writes")]
+fn feed_keeps_the_order_of_writes_to_two_rows_across_a_failover_of_their_partition() {
+    let (mut simulation, _) = create_feed_cluster(create_options(16));
+    let key = simulation.find_key(PARTICIPANT);
+    let [mut order, mut shipment] =
+        [create_deposit(&simulation, &[HOME, HOME]), Transaction::new()];
+    order.put((TABLE, &key, "order"), &Row::new().with(FIELD, 1));
+    shipment.put((TABLE, &key, "shipment"), &Row::new().with(FIELD, 2));
+    commit_first_addition(&mut simulation, &order);
+    let old_primary = simulation.find_primary(PARTICIPANT).unwrap();
+    simulation.kill_server(old_primary);
+    isolate_participant_from_fast_clocks(&mut simulation);
+    wait_for_new_primary(&mut simulation, PARTICIPANT, old_primary);
+    let ticket = simulation.start_transaction(2, &shipment);
+    simulation.run_for(to_millis(40));
+    simulation.clear_filter();
+    simulation.wait_for_transaction(ticket).unwrap();
+    simulation.run_for(to_millis(1000));
+    let rows = drain_feed(&mut simulation, PARTICIPANT, "deposits").rows;
+    let values = Vec::from_iter(rows.iter().flatten().filter_map(|row| row.get_integer(FIELD)));
+    assert!(values == [1, 2], "the feed inverts the writes: {values:?}");
+}
