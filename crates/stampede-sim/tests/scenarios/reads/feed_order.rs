@@ -74,6 +74,8 @@ fn assert_answers_await_participant(simulation: &mut Simulation, tickets: &[Tick
     simulation.run_for(to_millis(40));
     let home_row = simulation.read_row((TABLE, &simulation.find_key(HOME)));
     assert_eq!(home_row.unwrap().get_integer(FIELD), Some(4), "the home has not committed");
+    // That read has waited until the home's worker stopped holding its outputs.
+    simulation.run_for(to_millis(40));
     for (index, &ticket) in tickets.iter().enumerate() {
         assert!(!simulation.has_reply(ticket), "request {index} was answered early");
     }
