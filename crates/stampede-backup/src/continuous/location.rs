@@ -31,6 +31,8 @@ const MAX_COMPRESSION_RATIO: usize = 255;
 const LISTING_PAGE_LENGTH: u64 = 1000;
 /// A writer stores the changes of one manifest while it writes the previous one, so a crash can lose both.
 const MAX_UNWRITTEN_MANIFEST_COUNT: u64 = 2;
+/// `object_store` repeats a request that fails, but not always one whose response is cut short.
+const READ_ATTEMPT_COUNT: usize = 3;
 
 /// A directory, or a prefix in an S3-compatible bucket.
 #[derive(Clone)]
@@ -158,6 +160,19 @@ fn delete_directory(directory: &std::path::Path) -> io::Result<()> {
     }
 }
 
+/// Repeats `read` while the store fails without a definite answer.
+async fn retry_read<T, F: Future<Output = Result<T, BackupError>>>(
+    mut read: impl FnMut() -> F,
+) -> Result<T, BackupError> {
+    for _ in 1..READ_ATTEMPT_COUNT {
+        match read().await {
+            Err(BackupError::Store(object_store::Error::Generic { .. })) => {}
+            result => return result,
+        }
+    }
+    read().await
+}
+
 fn get_name(entry: &std::fs::DirEntry) -> Option<String> {
     entry.file_name().into_string().ok()
 }
@@ -198,7 +213,8 @@ impl Location {
             };
             access_path(directory.clone(), list_subdirectories).await?
         } else {
-            let prefixes = self.store.list_with_delimiter(None).await?.common_prefixes;
+            let list_prefixes = || async { Ok(self.store.list_with_delimiter(None).await?) };
+            let prefixes = retry_read(list_prefixes).await?.common_prefixes;
             prefixes.iter().filter_map(Path::filename).map(str::to_owned).collect()
         };
         let parse_chain = |name: &String| {
@@ -260,7 +276,7 @@ impl Location {
 
     /// Returns the sequence numbers of the manifests of `chain`.
     pub(super) async fn list_manifests(&self, chain: Chain) -> Result<BTreeSet<u64>, BackupError> {
-        self.stream_manifests(chain, 0).await?.try_collect().await
+        retry_read(|| async { self.stream_manifests(chain, 0).await?.try_collect().await }).await
     }
 
     /// Returns the sequence number and the checksum of each object of changes, from `first_sequence` on.
@@ -275,8 +291,10 @@ impl Location {
             (chain.locate_changes(object.0, object.1).filename() == Some(name)).then_some(object)
         };
         let offset = format!("{first_sequence:012}");
-        let names: Vec<_> =
-            self.list_names(format!("{chain}/changes"), &offset).await?.try_collect().await?;
+        let list_changes = || async {
+            self.list_names(format!("{chain}/changes"), &offset).await?.try_collect().await
+        };
+        let names: Vec<_> = retry_read(list_changes).await?;
         Ok(names.iter().filter_map(parse_name).collect())
     }
 
@@ -289,15 +307,17 @@ impl Location {
         let (mut start, mut end) = (0, None);
         while self.directory.is_none() && end.is_none_or(|end| end > start + LISTING_PAGE_LENGTH) {
             let middle = end.map_or(LISTING_PAGE_LENGTH.max(16 * start), |end| start.midpoint(end));
-            match self.stream_manifests(chain, middle).await?.try_next().await? {
+            let find_first =
+                || async { self.stream_manifests(chain, middle).await?.try_next().await };
+            match retry_read(find_first).await? {
                 Some(sequence) => start = sequence,
                 None => end = Some(middle),
             }
         }
-        let sequences = self.stream_manifests(chain, start).await?;
-        let last_listed = sequences
-            .try_fold(None, async |last: Option<u64>, sequence| Ok(last.max(Some(sequence))))
-            .await?;
+        let list_sequences =
+            || async { self.stream_manifests(chain, start).await?.try_collect().await };
+        let sequences: Vec<_> = retry_read(list_sequences).await?;
+        let last_listed = sequences.into_iter().max();
         match self.directory {
             Some(_) => Ok(last_listed),
             None => self.find_unlisted_sequence(chain, last_listed).await,
@@ -346,12 +366,15 @@ impl Location {
 
     /// Returns the verified content of the object `path`, and its checksum.
     pub(super) async fn read_object(&self, path: Path) -> Result<(Vec<u8>, u64), BackupError> {
-        let bytes = match self.store.get(&path).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                return Err(create_damage_error(&path, "is missing"));
+        let read_bytes = || async {
+            match self.store.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => {
+                    Err(create_damage_error(&path, "is missing"))
+                }
+                result => Ok(result?.bytes().await?),
             }
-            result => result?.bytes().await?,
         };
+        let bytes = retry_read(read_bytes).await?;
         let task = tokio::task::spawn_blocking(move || decode_object(&path, &bytes));
         task.await.map_err(io::Error::from)?
     }
@@ -478,6 +501,54 @@ mod tests {
                 assert_eq!(found, Some(sequence), "last_listed is {last_listed:?}");
             }
         }
+    }
+
+    /// Answers the requests of one connection after the other, and cuts every other response with a body short.
+    async fn serve_truncated_responses(listener: tokio::net::TcpListener, object: Vec<u8>) {
+        use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+        let mut is_truncated = false;
+        loop {
+            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+            let mut request = String::new();
+            while !request.ends_with("\r\n\r\n") {
+                assert!(socket.read_line(&mut request).await.unwrap() > 0);
+            }
+            let (status, body) = match request {
+                request if request.contains("list-type") => {
+                    (200, &b"<ListBucketResult></ListBucketResult>"[..])
+                }
+                request if request.contains("/object") => (200, &object[..]),
+                _ => (404, &[][..]),
+            };
+            is_truncated ^= !body.is_empty();
+            let length = body.len();
+            let head = format!(
+                "HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n"
+            );
+            let body = &body[..if is_truncated { length / 2 } else { length }];
+            socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn truncated_listings_and_objects_are_read_again() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        #[allow(deprecated, reason = "the servers use the same provider")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_access_key_id("test")
+            .with_secret_access_key("test")
+            .with_bucket_name("backups");
+        let location = Location { store: Arc::new(builder.build().unwrap()), directory: None };
+        let object = Vec::from_iter(Object::encode(b"records").payload.into_iter().flatten());
+        tokio::spawn(serve_truncated_responses(listener, object));
+        assert_eq!(location.list_chains().await.unwrap(), []);
+        assert!(location.list_manifests(Chain(1)).await.unwrap().is_empty());
+        assert!(location.list_changes(Chain(1), 0).await.unwrap().is_empty());
+        assert_eq!(location.find_last_sequence(Chain(1)).await.unwrap(), None);
+        assert_eq!(location.read_object("object".into()).await.unwrap().0, b"records");
     }
 
     #[test]
