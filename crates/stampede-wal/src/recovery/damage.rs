@@ -45,6 +45,16 @@ impl DamageMap {
         next_group
     }
 
+    /// Adds the switches in `segment` that are newer than their bases in `manifest`. They were unreadable
+    /// when a start sealed the segment, so the blocks of their images count as free and may have other uses.
+    pub(super) fn add_unlisted_switches(&mut self, segment: &Segment, manifest: &Manifest) {
+        for (partition, base) in segment.groups.iter().flat_map(|group| &group.switches) {
+            if base.start > manifest.get_start(*partition) {
+                self.add_partitions(&[*partition], base.start.group);
+            }
+        }
+    }
+
     /// Adds the groups `numbers`, given the `history` of the group after them.
     pub(super) fn add_missing_groups(&mut self, mut numbers: Range<u64>, history: &[u8]) {
         for (partitions, number) in decode_history(history).iter().zip(numbers.by_ref().rev()) {

@@ -145,6 +145,7 @@ impl<F: FileSystem> Recovery<F> {
                 });
             }
             next_group = damage.inspect_segment(&segment, next_group);
+            damage.add_unlisted_switches(&segment, &self.manifest);
             if file_index + 1 == files.len() {
                 history = segment.create_history(end_group);
             }

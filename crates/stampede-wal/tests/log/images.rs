@@ -179,3 +179,28 @@ fn loss_of_a_switch_that_the_manifest_lists_is_reported() {
     disk.edit_file("watermark", |content| content.fill(0)).unwrap();
     assert!(matches!(Model::open(&disk, 1), Err(WalError::Damaged { .. })));
 }
+
+#[test]
+fn switch_that_an_earlier_start_could_not_read_is_reported() {
+    let disk = MemoryFileSystem::new(0);
+    let mut model = Model::open(&disk, 0).unwrap();
+    (0..2).for_each(|index| model.append_records(index, 1));
+    model.flush_log();
+    let image = model.append_image(0, 6);
+    model.flush_log();
+    let switch_offset = model.log.get_metrics().synced_bytes as usize;
+    model.switch_to_image(image);
+    model.flush_log();
+    model.append_records(0, 1);
+    model.flush_log();
+    let expected = model.get_contents();
+    let toggle_damage =
+        || disk.edit_file("wal-000001.log", |content| content[switch_offset] ^= 1).unwrap();
+    toggle_damage();
+    let mut recovery = open_recovery(&disk, 1).unwrap();
+    assert!(matches!(read_contents(&mut recovery), Err(WalError::Damaged { .. })));
+    read_contents(&mut recovery).unwrap();
+    recovery.finish().map_err(WalError::from).unwrap();
+    toggle_damage();
+    assert_eq!(count_damaged_partitions(&disk, expected), 1);
+}
