@@ -22,7 +22,12 @@ pub(crate) struct DiskStatus {
     has_write_failed: bool,
     /// For how long the health checks have observed no progress.
     stall_duration: Duration,
-    has_image_write_failed: bool,
+    /// The error of the last write of an image, if it has failed.
+    image_error: Option<String>,
+    /// Whether a write of an image is in progress, or is about to be repeated.
+    pub(super) is_writing_image: bool,
+    /// For how long the health checks have observed that since the last successful one.
+    image_stall_duration: Duration,
     /// For how long they have observed a log without space for entries.
     exhaustion_duration: Duration,
 }
@@ -86,7 +91,11 @@ impl DiskStatus {
         was_blocking: bool,
         metrics: LogMetrics,
     ) {
-        let is_repeated = std::mem::replace(&mut self.has_image_write_failed, result.is_err());
+        let is_repeated = self.image_error.is_some();
+        self.image_error = result.as_ref().err().map(WalError::to_string);
+        if result.is_ok() {
+            (self.is_writing_image, self.image_stall_duration) = (false, Duration::ZERO);
+        }
         match result {
             Ok(()) if was_blocking => self.record_progress(),
             Err(error) if was_blocking => self.record_error(&error),
@@ -119,13 +128,18 @@ impl DiskStatus {
         if backlog_bytes > 0 || self.is_closing {
             self.stall_duration += HEALTH_CHECK_INTERVAL;
         }
-        if self.stall_duration <= timeout {
-            return Ok(());
+        // Without images no cycle ends. The log then fills and accepts no batch, so it has no backlog.
+        if self.is_writing_image {
+            self.image_stall_duration += HEALTH_CHECK_INTERVAL;
         }
-        Err(self
-            .error
-            .clone()
-            .unwrap_or_else(|| format!("a sync has not completed in {timeout:?}")))
+        let error = if self.stall_duration > timeout {
+            &self.error
+        } else if self.image_stall_duration > timeout {
+            &self.image_error
+        } else {
+            return Ok(());
+        };
+        Err(error.clone().unwrap_or_else(|| format!("a sync has not completed in {timeout:?}")))
     }
 
     fn record_progress(&mut self) {

@@ -29,6 +29,7 @@ impl<F: FileSystem> DiskQueue<F> {
                 return;
             }
             let Some(mut write) = log.writer.poll_image_write() else { continue };
+            self.lock_status().is_writing_image = true;
             drop(log);
             let result = write.write_blocking();
             let has_failed = result.is_err();
@@ -39,6 +40,7 @@ impl<F: FileSystem> DiskQueue<F> {
             self.send_reports(log, &report);
             if has_failed {
                 std::thread::sleep(RETRY_DELAY);
+                self.lock_status().is_writing_image = false;
             }
         }
     }

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use io_uring::IoUring;
 use stampede_protocol::frame::write_frame;
 use stampede_protocol::id::PartitionId;
-use stampede_wal::{LogOptions, MemoryFileSystem, Recovery, SpaceSample};
+use stampede_wal::{ImageChunk, ImageEvent, LogOptions, MemoryFileSystem, Recovery, SpaceSample};
 
 use super::*;
 
@@ -63,6 +63,35 @@ fn batch_is_reported_only_after_a_failing_disk_recovers() {
         file_system.set_failing(false);
         assert_eq!(reports.recv(), Ok((1, 7)));
         assert_eq!(queue.get_backlog_bytes(), 0);
+    });
+}
+
+#[test]
+fn failing_image_write_abandons_the_disk_without_a_backlog() {
+    test_failing_disk(DiskQueue::new(0), |queue, file_system, reports| {
+        let submit_chunk = |sequence| {
+            let (partition, records) = (PartitionId(0), vec![0; 100].into());
+            let chunk = ImageChunk { partition, image_id: 1, sequence, records };
+            let image_events = vec![ImageEvent::Chunk(chunk)];
+            let batch = DiskBatch { sequence, image_events, ..DiskBatch::default() };
+            queue.submit(0, EncodedBatch::new(batch));
+        };
+        file_system.set_failing(false);
+        submit_chunk(1);
+        reports.recv().unwrap();
+        let timeout = 3 * HEALTH_CHECK_INTERVAL;
+        while queue.lock_status().log.synced_image_bytes == 0 {
+            std::thread::yield_now();
+        }
+        (0..10).for_each(|_| queue.check_health(timeout).unwrap());
+        file_system.set_failing(true);
+        submit_chunk(2);
+        assert_eq!(queue.get_backlog_bytes(), 0);
+        let mut results = (0..1000).map(|_| {
+            std::thread::sleep(HEALTH_CHECK_INTERVAL);
+            queue.check_health(timeout)
+        });
+        assert!(results.any(|result| result.is_err()));
     });
 }
 
