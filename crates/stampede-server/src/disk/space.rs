@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use rustix::fs::StatVfs;
 use stampede_core::{Durability, Worker};
 use stampede_protocol::time::Timestamp;
 use stampede_wal::{LogOptions, SpaceSample, SyncReport};
@@ -135,9 +136,37 @@ fn compute_max_checkpoint_bytes(capacity_bytes: u64) -> u64 {
     capacity_bytes.saturating_sub(2 * segment_bytes) / 4 * 3
 }
 
-/// Returns the free space of `directory`, or `u64::MAX` if its file system reports no size.
+/// Returns the space for new files of the pool in `directory`, or `u64::MAX` if its file system reports no size.
 pub(crate) fn read_free_bytes(directory: &Path) -> u64 {
-    let statistics = rustix::fs::statvfs(directory).ok();
-    (statistics.filter(|statistics| statistics.f_blocks > 0))
-        .map_or(u64::MAX, |statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    rustix::fs::statvfs(directory).map_or(u64::MAX, |statistics| compute_free_bytes(&statistics))
+}
+
+/// Each file needs an inode as well as blocks. A total of 0 means that the file system reports no such limit.
+fn compute_free_bytes(statistics: &StatVfs) -> u64 {
+    let block_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let inode_bytes = statistics.f_favail.saturating_mul(LogOptions::new(true, 0).segment_bytes);
+    let limits = [(statistics.f_blocks, block_bytes), (statistics.f_files, inode_bytes)];
+    let reported_limits = limits.into_iter().filter(|&(total_count, _)| total_count > 0);
+    reported_limits.map(|(_, free_bytes)| free_bytes).min().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn free_space_is_limited_by_blocks_and_by_inodes() {
+        for (f_blocks, f_files, f_favail, expected) in [
+            (1 << 20, 1000, 1000, 1 << 30),
+            (1 << 20, 1000, 2, 64 << 20),
+            (1 << 20, 1000, 0, 0),
+            (1 << 20, 0, 0, 1 << 30),
+            (0, 0, 0, u64::MAX),
+        ] {
+            let (f_bavail, f_frsize) = (1 << 18, 4096);
+            let base = rustix::fs::statvfs(".").unwrap();
+            let statistics = StatVfs { f_blocks, f_files, f_favail, f_bavail, f_frsize, ..base };
+            assert_eq!(compute_free_bytes(&statistics), expected);
+        }
+    }
 }
