@@ -31,3 +31,26 @@ In each run the highest sample was at the end of the replay, which has no memory
 **Tests.** `catch_up::memory`, and a fault point in the random runs. With that point forced, 1,000 new seeds passed, and 238 of them unloaded a copy.
 
 **Cost.** With memory durability, or a log without space, an unloaded copy is gone. If all servers stop before its image ends, that partition needs `recover --trust-disks`.
+
+## A graceful stop during a catch-up
+
+**Found by** a model tester of the disks. With memory durability, all servers exited with 0 while one fetched an image, and the partition then needed `recover --trust-disks`.
+
+**Cause.** The final checkpoint of an unloaded copy is a tombstone, which is no-state after a start (R5) and so blocks the restart election (R6).
+
+**Fix.** With memory durability the outdated copy stays beside the image, as long as both fit within 256 MiB above the limit.
+
+**Still open.** A larger image unloads the copy as before. The alternatives are a partition that stays degraded, or a tombstone that counts in a restart election, which needs a new disk record and a proof against old disks.
+
+**Test.** `graceful_stop_during_a_fetch_needs_no_operator_with_memory_durability`.
+
+## One image for each worker
+
+**Found by** the same tester. With four workers and a limit of 400 MiB, a returning server fetched four images of 300 MB at once and held 1,290 MiB.
+
+**Cause.** Each worker compared only its own image with the server's free memory.
+
+**Fix.** The workers share a counter of the memory that they have reserved for images. An image that does not fit beside those of the other workers waits for them. Images that a quorum or a move needs do not wait.
+
+**Test.** `workers_do_not_admit_images_against_the_same_free_memory`.
+

@@ -23,6 +23,8 @@ const MAX_URGENT_THRESHOLD_BYTES: u64 = 128 << 20;
 const GROWTH_BUDGET_DIVISOR: u64 = 16;
 /// After a compaction that left most of its chunks in use, the next waits this many times as long.
 const BACKOFF_FACTOR: u32 = 4;
+/// A replay spends no time on compactions while this fraction of the limit is free.
+const REPLAY_HEADROOM_DIVISOR: u64 = 4;
 
 /// Returns the reclaimable bytes from which a compaction starts.
 fn compute_threshold(resident_bytes: u64, limit_bytes: u64) -> u64 {
@@ -45,6 +47,52 @@ pub(crate) fn is_compaction_due(resident_bytes: u64, limit_bytes: u64) -> bool {
     let usage = measure_heap_usage();
     usage.is_compacting
         || usage.reclaimable_bytes as u64 >= compute_threshold(resident_bytes, limit_bytes)
+}
+
+/// Compacts the stores between the segments of a replay, which otherwise keeps the pages of every row size in the log.
+pub(crate) struct ReplayCompactor {
+    limit_bytes: u64,
+    /// The size of the heap after the last compaction that has not reduced it, or 0.
+    incompressible_bytes: u64,
+}
+
+impl ReplayCompactor {
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { limit_bytes, incompressible_bytes: 0 }
+    }
+
+    /// Runs the compactions that are due. `start_passes` passes one to all workers, and `wait_for_workers`
+    /// returns once they are idle.
+    pub fn compact_if_due(
+        &mut self,
+        start_passes: impl Fn(Arc<Compaction>),
+        wait_for_workers: impl Fn(),
+    ) {
+        let limit_bytes = self.limit_bytes;
+        let measure_heap_bytes = || measure_heap_usage().resident_bytes as u64;
+        while let Some(resident_bytes) = read_resident_bytes()
+            && resident_bytes > limit_bytes - limit_bytes / REPLAY_HEADROOM_DIVISOR
+            && is_compaction_due(resident_bytes, limit_bytes)
+            && measure_heap_bytes()
+                >= self.incompressible_bytes + compute_threshold(resident_bytes, limit_bytes)
+        {
+            wait_for_workers();
+            let old_bytes = measure_heap_bytes();
+            let budget_bytes = compute_growth_budget(resident_bytes, limit_bytes);
+            let Some(compaction) = Compaction::start_evacuation(budget_bytes as usize) else {
+                return;
+            };
+            // The last worker that drops it releases the empty chunks.
+            start_passes(Arc::new(compaction));
+            wait_for_workers();
+            let new_bytes = measure_heap_bytes();
+            tracing::debug!(old_bytes, new_bytes, "compacted the stores during the replay");
+            if new_bytes >= old_bytes {
+                self.incompressible_bytes = new_bytes;
+                return;
+            }
+        }
+    }
 }
 
 pub(crate) async fn compact_stores(state: Arc<ServerState>) {

@@ -10,9 +10,11 @@ use stampede_core::{Durability, ReplayError, Worker, WorkerOptions};
 use stampede_protocol::id::{Incarnation, ServerId};
 use stampede_protocol::routing::ServerInfo;
 use stampede_protocol::time::Timestamp;
+use stampede_store::Compaction;
 use stampede_wal::{LoadedChunk, LogOptions, OsFileSystem, Recovery, Segment, WalError};
 
 use crate::allocator::return_free_pages;
+use crate::compaction::ReplayCompactor;
 use crate::error::ServerError;
 use crate::load_progress::LoadCounter;
 use crate::options::ServerOptions;
@@ -110,7 +112,7 @@ pub(crate) fn load_workers(
 ) -> Result<Vec<Worker>, ServerError> {
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
     let has_format_3_segments = recovery.has_format_3_segments();
-    let cuts = std::sync::Arc::default();
+    let (cuts, reserved_fetch_bytes) = (Arc::default(), Arc::default());
     let create_worker = |worker_index| {
         let options = WorkerOptions {
             settings: options.settings.clone(),
@@ -118,6 +120,7 @@ pub(crate) fn load_workers(
             incarnation,
             worker_index,
             cuts: std::sync::Arc::clone(&cuts),
+            reserved_fetch_bytes: Arc::clone(&reserved_fetch_bytes),
             seed: rand::random(),
             cluster_record: cluster_record.clone(),
         };
@@ -130,12 +133,7 @@ pub(crate) fn load_workers(
             (0..info.worker_count).map(create_worker).collect::<Result<Vec<_>, _>>()?;
         counter.start_load(recovery.count_stored_bytes());
         load_images(recovery, &mut workers, counter)?;
-        let results = replay_in_parallel(
-            recovery,
-            &mut workers,
-            count_segment_readers(options) == 0,
-            counter,
-        );
+        let results = replay_in_parallel(recovery, &mut workers, options, counter);
         return_free_pages();
         match results {
             (_, Err(error)) => return Err(ServerError::LogRecord(error)),
@@ -194,32 +192,58 @@ fn load_worker_images(
     })
 }
 
+/// What the thread of a worker does next in a replay.
+#[derive(Clone)]
+enum ReplayTask {
+    Segment(Arc<Segment>),
+    Compaction(Arc<Compaction>),
+    /// Does nothing. A thread that receives it has ended its earlier tasks.
+    Barrier,
+}
+
 /// Reads each segment once, while one thread per worker applies its share.
 fn replay_in_parallel(
     recovery: &mut Recovery<OsFileSystem>,
     workers: &mut [Worker],
-    is_memory_scarce: bool,
+    options: &ServerOptions,
     counter: &LoadCounter,
 ) -> (Result<(), WalError>, Result<(), ReplayError>) {
+    let is_memory_scarce = count_segment_readers(options) == 0;
+    let queue_length = if is_memory_scarce { 0 } else { REPLAY_QUEUE_LENGTH };
+    let mut compactor = ReplayCompactor::new(options.memory_limit_bytes);
     std::thread::scope(|scope| {
         let (senders, threads): (Vec<_>, Vec<_>) = workers
             .iter_mut()
             .map(|worker| {
-                let queue_length = if is_memory_scarce { 0 } else { REPLAY_QUEUE_LENGTH };
-                let (sender, segments) = mpsc::sync_channel::<Option<Arc<Segment>>>(queue_length);
-                let apply_segment =
-                    move |segment: Arc<Segment>| worker.replay(segment.iterate_records());
-                (sender, scope.spawn(move || segments.iter().flatten().try_for_each(apply_segment)))
+                let (sender, tasks) = mpsc::sync_channel(queue_length);
+                let run_task = move |task| match task {
+                    ReplayTask::Segment(segment) => worker.replay(segment.iterate_records()),
+                    ReplayTask::Compaction(compaction) => {
+                        worker.complete_compaction(compaction);
+                        Ok(())
+                    }
+                    ReplayTask::Barrier => Ok(()),
+                };
+                (sender, scope.spawn(move || tasks.iter().try_for_each(run_task)))
             })
             .unzip();
         // A thread that has stopped reports its error below.
         let read_result = recovery.replay(move |segment| {
-            senders.iter().for_each(|sender| drop(sender.send(Some(Arc::clone(&segment)))));
+            let send_task = |task: ReplayTask| {
+                senders.iter().for_each(|sender| drop(sender.send(task.clone())));
+            };
+            let wait_for_workers =
+                || (0..=queue_length).for_each(|_| send_task(ReplayTask::Barrier));
+            send_task(ReplayTask::Segment(Arc::clone(&segment)));
             if is_memory_scarce {
-                // A worker receives this once it has dropped the segment, whose buffers the next one reuses.
-                senders.iter().for_each(|sender| drop(sender.send(None)));
+                // The next segment reuses the buffers of this one.
+                wait_for_workers();
                 return_free_pages();
             }
+            compactor.compact_if_due(
+                |compaction| send_task(ReplayTask::Compaction(compaction)),
+                wait_for_workers,
+            );
             counter.add_bytes(segment.get_length());
         });
         let mut results = threads.into_iter().map(|thread| thread.join());

@@ -205,6 +205,7 @@ impl Cluster {
             let (incarnation, seed) = (Incarnation(1), index as u64);
             let options = WorkerOptions {
                 cuts: Default::default(),
+                reserved_fetch_bytes: Default::default(),
                 settings,
                 info,
                 incarnation,

@@ -1,5 +1,7 @@
 //! Bulk work, paced so that it adds little to any one turn: images, checkpoints, freeing and compaction.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use stampede_protocol::id::PartitionId;
@@ -8,6 +10,7 @@ use stampede_protocol::time::Timestamp;
 use super::PartitionTable;
 use super::checkpoints::CheckpointQueue;
 use super::compaction::CompactionPass;
+use super::fetch_reservation::FetchReservation;
 use super::log_eviction::enforce_log_budget;
 use crate::Environment;
 use crate::replication::FetchAdmission;
@@ -29,6 +32,7 @@ const MAX_FETCH_BACKOFF: Duration = Duration::from_secs(10);
 /// The queues of a worker's bulk work.
 pub struct BackgroundWork {
     running_fetches: Vec<PartitionId>,
+    fetch_reservation: FetchReservation,
     /// No fetch starts before this time. The primaries repeat their requests, so it needs no timer.
     next_fetch_at: Timestamp,
     /// The pause after the next fetch for which the disk has no space.
@@ -38,9 +42,10 @@ pub struct BackgroundWork {
 }
 
 impl BackgroundWork {
-    pub fn new(now: Timestamp) -> Self {
+    pub fn new(reserved_fetch_bytes: Arc<AtomicU64>, now: Timestamp) -> Self {
         Self {
             running_fetches: Vec::new(),
+            fetch_reservation: FetchReservation::new(reserved_fetch_bytes),
             next_fetch_at: now,
             fetch_backoff: Duration::ZERO,
             checkpoints: CheckpointQueue::default(),
@@ -112,14 +117,18 @@ impl BackgroundWork {
             && environment.turn.pressure.log.exclusive_image.is_none()
             && let Some(&id) = environment.replication.queued_fetches.front()
         {
-            let running = self.running_fetches.iter().filter_map(|&id| partitions.get(id));
+            let running_bytes = estimate_image_bytes(&self.running_fetches, partitions);
             let discarded = environment.replication.discarded_stores.iter();
-            let pending_bytes = running
-                .map(|partition| partition.replica.get_local_copy().estimate_fetch_bytes())
-                .chain(discarded.map(|store| store.get_byte_count() as u64))
-                .sum();
+            let discarded_bytes: u64 = discarded.map(|store| store.get_byte_count() as u64).sum();
+            let pending_bytes = running_bytes + discarded_bytes;
+            let reserved_bytes = (self.fetch_reservation)
+                .replace_bytes(running_bytes + estimate_image_bytes([&id], partitions));
             match partitions.get_without_flush(id).map(|partition| {
-                partition.replica.start_fetch(pending_bytes, &mut environment.borrow_context())
+                partition.replica.start_fetch(
+                    pending_bytes,
+                    reserved_bytes,
+                    &mut environment.borrow_context(),
+                )
             }) {
                 Some(FetchAdmission::Started) => self.running_fetches.push(id),
                 Some(FetchAdmission::Deferred) => break,
@@ -127,7 +136,27 @@ impl BackgroundWork {
             }
             environment.replication.queued_fetches.pop_front();
         }
+        // The memory of an unloaded copy stays reserved for its image.
+        let unloaded_id = environment.replication.queued_fetches.front().filter(|&&id| {
+            partitions
+                .get(id)
+                .is_some_and(|partition| partition.replica.get_local_copy().is_unloaded())
+        });
+        let byte_count =
+            estimate_image_bytes(self.running_fetches.iter().chain(unloaded_id), partitions);
+        if byte_count > 0 || !self.fetch_reservation.is_empty() {
+            self.fetch_reservation.replace_bytes(byte_count);
+        }
     }
+}
+
+/// Returns the expected memory of the images that the partitions `ids` fetch.
+fn estimate_image_bytes<'a>(
+    ids: impl IntoIterator<Item = &'a PartitionId>,
+    partitions: &PartitionTable,
+) -> u64 {
+    let fetching = ids.into_iter().filter_map(|&id| partitions.get(id));
+    fetching.map(|partition| partition.replica.get_local_copy().estimate_fetch_bytes()).sum()
 }
 
 /// Starts the comparisons that are due, and hashes one step of records for the oldest ones.

@@ -50,4 +50,12 @@ impl Worker {
         self.background.compaction_pass =
             Some(CompactionPass { compaction, remaining_ids, cursors: Default::default() });
     }
+
+    /// Does the whole pass of `compaction` at once, for a worker that runs no turns yet.
+    pub fn complete_compaction(&mut self, compaction: Arc<Compaction>) {
+        self.start_compaction(compaction);
+        if let Some(mut pass) = self.background.compaction_pass.take() {
+            while !pass.run_step(&mut self.partitions, &self.environment) {}
+        }
+    }
 }

@@ -13,6 +13,7 @@ mod cuts;
 mod dispatch;
 mod environment;
 mod events;
+mod fetch_reservation;
 mod forwarding;
 mod inbox;
 mod ingress;
@@ -34,6 +35,7 @@ mod turn;
 mod window;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use stampede_base::{DiskBatch, SharedCuts, SyncReport};
 use stampede_protocol::handshake::ServerIdentity;
@@ -75,6 +77,8 @@ pub struct WorkerOptions {
     pub incarnation: Incarnation,
     /// The same for all workers of one process.
     pub cuts: Arc<SharedCuts>,
+    /// The memory for the images that are being fetched. The same for all workers of one process, and initially 0.
+    pub reserved_fetch_bytes: Arc<AtomicU64>,
     /// The index of the worker within its server.
     pub worker_index: u16,
     /// Seeds all of the worker's randomness.
@@ -117,7 +121,7 @@ impl Worker {
             limit_notifier: LimitNotifier::default(),
             rounds: RoundDispatcher::default(),
             cuts: CutDriver::default(),
-            background: BackgroundWork::new(now),
+            background: BackgroundWork::new(options.reserved_fetch_bytes, now),
             environment,
             partitions,
             engine: transaction::Engine::default(),

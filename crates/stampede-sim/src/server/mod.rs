@@ -142,7 +142,7 @@ impl Server {
         let is_durable = options.settings.durability == Durability::Disk;
         let log_options = LogOptions { is_durable, seed: rng.random(), ..options.log };
         let create_workers = |cluster_record: Option<Vec<u8>>| {
-            let cuts = Arc::default();
+            let (cuts, reserved_fetch_bytes) = (Arc::default(), Arc::default());
             let create_worker = |worker_index| {
                 let worker_options = WorkerOptions {
                     settings: Settings {
@@ -153,6 +153,7 @@ impl Server {
                     incarnation,
                     worker_index,
                     cuts: Arc::clone(&cuts),
+                    reserved_fetch_bytes: Arc::clone(&reserved_fetch_bytes),
                     seed: rng.random(),
                     cluster_record: cluster_record.clone(),
                 };

@@ -1,6 +1,6 @@
 //! The memory of a server that returns, and of those that retain its log (R15).
 
-use stampede_core::{Resources, Worker};
+use stampede_core::{Durability, Resources, Worker};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
 use stampede_sim::{FAILOVER_LIMIT, LIVENESS_TIMEOUT, Options, Simulation};
@@ -117,4 +117,58 @@ fn no_entries_are_retained_for_a_server_that_needs_an_image_anyway() {
     simulation.run_for(FAILOVER_LIMIT);
     assert_eq!(measure_retained_bytes(&simulation), 0);
     simulation.audit();
+}
+
+#[test]
+fn workers_do_not_admit_images_against_the_same_free_memory() {
+    let mut simulation = create_cluster(Options { worker_counts: vec![3; 3], ..create_options(1) });
+    simulation.kill_server(SERVER);
+    write_all_rows(&mut simulation);
+    simulation.start_server(SERVER);
+    let free_bytes = 3 * PARTITION_BYTES / 2;
+    let resident_bytes = LIMIT_BYTES + MAX_MEMORY_EXCESS_BYTES - free_bytes;
+    simulation.set_resources(SERVER, Resources { resident_bytes, ..Resources::default() });
+    simulation.wait_until("the server has rejoined", |simulation| {
+        let replicas = simulation.iterate_workers(SERVER).flat_map(Worker::iterate_replicas);
+        let staged_bytes: u64 =
+            replicas.map(|replica| replica.get_local_copy().count_staged_bytes()).sum();
+        assert!(staged_bytes <= free_bytes, "staged_bytes={staged_bytes}, free_bytes={free_bytes}");
+        simulation.is_healthy()
+    });
+    simulation.audit();
+}
+
+/// Stops all servers with memory durability gracefully, while [`SERVER`] has `resident_bytes` and fetches an image.
+fn check_graceful_stop_during_fetch(resident_bytes: u64) {
+    let mut simulation = create_cluster(create_options(1).with_durability(Durability::Memory));
+    write_all_rows(&mut simulation);
+    simulation.stop_server(SERVER);
+    simulation.wait_until("the server has exited", |simulation| !simulation.is_running(SERVER));
+    write_all_rows(&mut simulation);
+    simulation.start_server(SERVER);
+    simulation.set_resources(SERVER, Resources { resident_bytes, ..Resources::default() });
+    simulation.wait_until("an image arrives", |simulation| {
+        let mut replicas = simulation.iterate_workers(SERVER).flat_map(Worker::iterate_replicas);
+        replicas.any(|replica| replica.get_local_copy().count_staged_bytes() > 0)
+    });
+    let servers = simulation.list_servers();
+    // The fetch must not end before the servers stop.
+    simulation.isolate_server(SERVER);
+    servers.iter().for_each(|&server| simulation.stop_server(server));
+    simulation.wait_until("all servers have exited", |simulation| {
+        servers.iter().all(|&server| !simulation.is_running(server))
+    });
+    simulation.audit();
+}
+
+#[test]
+fn graceful_stop_during_a_fetch_needs_no_operator_with_memory_durability() {
+    check_graceful_stop_during_fetch(LIMIT_BYTES);
+}
+
+/// A known issue: the final checkpoint of an unloaded copy is a tombstone.
+#[test]
+#[should_panic(expected = "every partition is healthy")]
+fn graceful_stop_after_a_copy_was_unloaded_needs_no_operator_with_memory_durability() {
+    check_graceful_stop_during_fetch(LIMIT_BYTES + MAX_MEMORY_EXCESS_BYTES - PARTITION_BYTES / 2);
 }
