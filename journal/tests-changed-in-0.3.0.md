@@ -52,3 +52,50 @@ A failed invariant, a wrong sum or an error other than `overloaded` panics in an
 | `entries_of_a_standby_do_not_grow_...`, new in 0.3.0 | It passed without its fix, and a unit test of the size of one step replaces it. **No scenario bounds the size of a standby's entries now**, and its successor has no case of several late commits |
 | `finalize_without_an_upgrade_returns_the_active_version` | Right: new clusters start at version 2 |
 | Seven mutations | Six changed only in their context. `capture-continues-after-a-recovery` follows the rewritten check. It and `switchover-does-not-wait` failed their tests in the reviewer's run; the other five were not run |
+
+## Changes from 2b73da5a to 72245bfd
+
+A model reviewer who wrote none of them read these changes, and 789cb275. Nothing was run, except a check that every mutation applies.
+No seed, latency bound or invariant of the simulator changed. Renamed fields and added cases are not listed.
+
+### Looser
+
+| Test | What it no longer shows | Edit that restores it |
+|---|---|---|
+| The deleted scripts `feed_backlog_of_inserts_deposes_primaries`, `feed_backlog_of_hot_rows_deposes_primaries` and `feed_catch_up_exceeds_memory_limit` | That a backlog causes no election, and stays within the memory limit. Their successors check the pages and the size of the index | Restore them and their support files from the parent of 07fd087f, and add them to `FIXED_SCRIPTS` |
+| `commit_is_neither_repeated_nor_aborted_after_its_client_has_become_another_principal` | It accepts `expired` in all four cases, but the answer changed only for the restricted owner. Only the journal states that change | Require `committed` in the first of the two clusters |
+| `key_that_is_sent_during_an_import_from_a_pipe_is_expired` | If the last row precedes `SIGSTOP`, it takes a send time just after the first floor, so it can pass without the last floor | Assert that `last` is absent, and take `sent_at` only then |
+| `cuts_succeed_beside_a_saturated_worker`, after 789cb275 | Its original seed may still refuse 800 transfers and 375 reads from 750 us on, instead of none | Allow refusals only if `seed != 8` |
+| `import_from_a_pipe_outlasts_an_outage` | Nothing proves that the import still ran during the outage | Assert that the process runs before the servers resume |
+| `test_repeated_import_returns_a_hold_once` | An open pipe held the import between the stock row and the hold. Now the expiry races with the import | Stop the process with `SIGSTOP` around the first expiry |
+| `only_an_administrator_records_a_source_in_a_partition_with_rows`, which took over an assertion of a cluster test | That the ignored request changed nothing | Send the first request twice |
+| The mutation `restart-before-the-ceiling` | It removes the candidate's and the voter's wait together, so no mutation removes either alone | Add a mutation for each wait |
+
+### The documented behaviour changed
+
+| Test | Verdict |
+|---|---|
+| Three tests and two scripts that promote without a source | They pass `--source-stopped`, and their sources are gone. The bound of 5 s stays, and two tests assert the refusal |
+| The cluster tests that resume a feed | Stricter: they assert the refusal without a history id first |
+| The two tests of a bad line in a pipe | Stricter: no row may be written |
+| `import_of_an_own_piped_export_...`, `exported_commit_is_never_reported_...`, and the case with rows of `export_in_an_empty_cluster_...` | Right: an export beside rows waits for its minute, and needs `retire-source`. The older files only shorten that wait. New assertions require the expired keys |
+| `key_that_extends_an_expired_generated_key_is_undated` | Right: the scope is refused, as in 0.2.0. The commit and both resends remain |
+| `missing_newest_manifests_are_reported_...` | It deletes `HEAD` to reach the older detection. A new test requires the error with it |
+| `replacement_answers_reads_before_restore.py` | It follows the new step `init --for-restore`. **The original script would still fail**, because a plain `init` serves until the restore starts |
+| `promotion_splits_transactions_with_scan.py` with `--force` | Right: its source must keep running, so `promote` refuses it even with `--source-stopped`. The flag skips only that check, and the following process is already dead. The reviewer read the original script, and found no adapted copy |
+
+### As strict
+
+| Test | Verdict |
+|---|---|
+| 789cb275 | Stricter. The first seed of all five ranges is the original one, and meets its original bound, except for the refusals above |
+| `set_wall_clock_offset`, and the three tests and the random runs that lift `max_clock_offset` | The servers still adopt wrong clocks. A quarter of the skewed seeds get the same skew with the default setting. Lifting it also lengthens the new hold for a failed participant from 20 ms to the failure timeout |
+| The clock steps of the random runs | Stricter, with their own generator. **Seeds 197 and 103328 failed the new assertion and were not traced.** Seed 197 passes after later commits, which may only have redrawn it |
+| The simulator's wall clock at each input, the operator's clock, and `is_standby` in its captures | The first matches the server, and the second the simulated servers. The third skips only the new refusal of a claimed source, which a cluster test covers |
+| `deferred_commits_are_applied_after_a_failed_handover` | Only the order of its setup changed. It still asserts that a commit is deferred when the handover fails |
+| Two tests of `standby::floors`, new in 0.3.0 | They were wrong: they applied the failover limit to a promotion, which promises no such time. Their assertions are unchanged |
+| `assert_answers_await_participant`, `primary_that_paused_inside_a_turn_...`, the generator cases, and three former expected failures | Stricter |
+| `repair_makes_diverged_copy_the_majority.py` | The same fault and verdict. It now shows only the checksums, and a scenario covers the repair of a diverged copy |
+| `restart_with_fast_clock_deletes_backup_history.py` | A harder fault: all clocks step. `--commit-time` serves only its setup, and a unit test keeps the case of one clock |
+| `future_uuid_commits_again_after_import.py` | Both imports still start before the keys' time, and the checks are unchanged |
+| Fourteen other mutations | Each makes the same fault in the changed code |
