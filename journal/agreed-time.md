@@ -19,9 +19,10 @@ One rule (R70) replaces the host's clock by the **agreed time**, in `AgreedClock
 
 - A worker uses its host's clock while that is within 10 ms of the median of itself and the peers that it pings. So with agreeing clocks no estimate enters a commit time.
 - Otherwise it continues the median on its monotonic clock, logs a warning, and `status` names the server. Clocks are held as offsets from the monotonic one, so a step is refused at its first reading.
-- A sample is an interval, from the ping to the pong. A slow link therefore contradicts nobody.
+- A sample is an interval, from the ping to the pong. A host that most intervals permit is not contradicted, however slow the links are.
 - A step of the median counts only after a second round of pings, so two errors in a row are no majority. A tie keeps the agreed time.
 - A new process serves no partition, and raises no commit clock, before it has compared its clock. If only two clocks answer and disagree, it takes the peer's agreed time, or else after a failure timeout the earlier clock.
+- Without recent samples, a worker follows the drift of its host, and one without copies discards its agreed time ([drift](monotonic-drift-refused-correct-clocks.md)).
 - A clock beyond 2200 counts as unset.
 
 The driver reads the wall clock with the monotonic one after each input. A cut's timer checks the wall clock before it closes. A voter ignores a forced election until its ceiling has passed, and every principal waits for a `min_timestamp` that leads by over 100 ms.

@@ -19,6 +19,8 @@ use crate::Settings;
 const MAX_UNIX_TIME: Duration = Duration::from_secs(7_258_118_400);
 /// The keepalive intervals for which a sample counts.
 const SAMPLE_LIFETIME_INTERVAL_COUNT: u32 = 4;
+/// The rate at which a correct wall clock may drift from the monotonic one. The kernel corrects up to 500 ppm.
+const MAX_DRIFT_PPM: u64 = 1000;
 
 /// The answer of one peer to a ping.
 struct Sample {
@@ -49,6 +51,14 @@ struct Agreement {
     median_us: i64,
     /// The offset that replaces the host's while that is far from `median_us`.
     fallback_us: i64,
+    /// When `median_us` was last known to be correct.
+    updated_at: Timestamp,
+}
+
+impl Agreement {
+    fn from_offset(offset_us: i64, now: Timestamp) -> Self {
+        Self { median_us: offset_us, fallback_us: offset_us, updated_at: now }
+    }
 }
 
 /// Compares the clock of the host with those of the peers.
@@ -58,6 +68,8 @@ pub struct AgreedClock {
     /// `None` until enough peers have answered.
     agreement: Option<Agreement>,
     samples: Vec<Sample>,
+    /// When the last sample stops counting.
+    sample_expiry: Timestamp,
     first_sample_time: Option<Timestamp>,
     /// Since when the samples suggest that the median has stepped. Only later ones can confirm that.
     step_time: Option<Timestamp>,
@@ -84,15 +96,45 @@ impl AgreedClock {
 
     /// Accepts the host's clock at `now` unchecked, in a cluster whose version exchanges no readings.
     pub fn trust_host(&mut self, now: Timestamp) {
-        let offset_us = self.get_host_offset(now);
-        self.agreement = Some(Agreement { median_us: offset_us, fallback_us: offset_us });
+        self.agreement = Some(Agreement::from_offset(self.get_host_offset(now), now));
+    }
+
+    /// Returns whether there is an agreement that no recent sample supports.
+    #[inline]
+    pub fn is_agreement_stale(&self, now: Timestamp) -> bool {
+        now >= self.sample_expiry && self.has_agreement()
+    }
+
+    /// Moves a stale agreement to the host's clock, unless that differs by more than drift explains. No time
+    /// server corrects the monotonic clock, so it must not replace a wall clock that nothing contradicts.
+    #[inline]
+    pub fn follow_host_drift(&mut self, now: Timestamp, settings: &Settings) {
+        if self.is_agreement_stale(now)
+            && let Some(Agreement { median_us, updated_at, .. }) = self.agreement
+        {
+            let max_drift_us =
+                (now.count_us_since(updated_at) / (1_000_000 / MAX_DRIFT_PPM)) as i64;
+            let host_us = self.get_host_offset(now);
+            let nearest_us = host_us.clamp(
+                median_us.saturating_sub(max_drift_us),
+                median_us.saturating_add(max_drift_us),
+            );
+            if !is_far(host_us, nearest_us, settings) {
+                self.trust_host(now);
+            }
+        }
+    }
+
+    /// Returns to the state of a new process, which compares its clock before it dates anything.
+    pub fn discard_agreement(&mut self) {
+        *self = Self { host_time: self.host_time, ..Self::default() };
     }
 
     /// Returns the agreed time at `now`, or the host's if there is none yet.
     #[inline]
     pub fn get_unix_time(&self, now: Timestamp, settings: &Settings) -> Duration {
         match self.agreement {
-            Some(Agreement { median_us, fallback_us })
+            Some(Agreement { median_us, fallback_us, .. })
                 if is_far(self.get_host_offset(now), median_us, settings) =>
             {
                 Duration::from_micros(now.0.saturating_add_signed(fallback_us))
@@ -141,6 +183,7 @@ impl AgreedClock {
     ) {
         self.samples.retain(|sample| sample.server != server && is_recent(sample, now, settings));
         self.samples.push(Sample { server, sent_at, received_at: now, reading });
+        self.sample_expiry = now + settings.keepalive_interval * SAMPLE_LIFETIME_INTERVAL_COUNT;
         let host_us = self.get_host_offset(now);
         let Some(median_us) = self.update_median(host_us, now, settings) else { return };
         let is_contradicted = is_far(host_us, median_us, settings);
@@ -149,7 +192,7 @@ impl AgreedClock {
             Some(old) if !is_far(old.fallback_us, median_us, settings) => old.fallback_us,
             _ => median_us,
         };
-        self.agreement = Some(Agreement { median_us, fallback_us });
+        self.agreement = Some(Agreement { median_us, fallback_us, updated_at: now });
         let was_reported = self.is_host_contradicted();
         self.contradiction_count =
             if is_contradicted { self.contradiction_count.saturating_add(1) } else { 0 };
@@ -188,8 +231,13 @@ impl AgreedClock {
             return self.choose_first_median(host_us, now, settings);
         };
         let clamp_median = |min_sent_at| {
-            let [low_us, high_us] = self.find_medians(host_us, old_us, min_sent_at);
-            old_us.clamp(low_us, high_us)
+            let [host_median_us, old_median_us] = [host_us, old_us].map(|anchor_us| {
+                let [low_us, high_us] =
+                    self.find_medians(host_us, anchor_us, (min_sent_at, old_us));
+                old_us.clamp(low_us, high_us)
+            });
+            // On slow links the samples permit both offsets, and the old one drifts with the monotonic clock.
+            if is_far(host_median_us, host_us, settings) { old_median_us } else { host_median_us }
         };
         let median_us = clamp_median(Timestamp::default());
         if !is_far(median_us, old_us, settings) {
@@ -219,7 +267,8 @@ impl AgreedClock {
             |sample: &Sample| !is_far(sample.clamp_offset(host_us, 0), host_us, settings);
         let anchor_us = if self.samples.iter().any(is_confirmed) { host_us } else { i64::MIN };
         let peer_us = self.samples.iter().find_map(|sample| sample.clamp_agreed_offset(anchor_us));
-        let [low_us, high_us] = self.find_medians(host_us, anchor_us, Timestamp::default());
+        let [low_us, high_us] =
+            self.find_medians(host_us, anchor_us, (Timestamp::default(), anchor_us));
         match peer_us {
             Some(peer_us) => Some(peer_us.clamp(low_us, high_us)),
             // Commit timestamps never fall, so the earlier of two times is the one that can be corrected.
@@ -229,10 +278,15 @@ impl AgreedClock {
     }
 
     /// Returns the lower and the upper median. Each sample counts as near to `anchor_us` as its round trip
-    /// permits, and one from before `min_sent_at` as equal to it.
-    fn find_medians(&self, host_us: i64, anchor_us: i64, min_sent_at: Timestamp) -> [i64; 2] {
+    /// permits, and one from before `min_sent_at` as `old_us`.
+    fn find_medians(
+        &self,
+        host_us: i64,
+        anchor_us: i64,
+        (min_sent_at, old_us): (Timestamp, i64),
+    ) -> [i64; 2] {
         let peer_offsets = self.samples.iter().map(|sample| {
-            if sample.sent_at < min_sent_at { anchor_us } else { sample.clamp_offset(anchor_us, 0) }
+            if sample.sent_at < min_sent_at { old_us } else { sample.clamp_offset(anchor_us, 0) }
         });
         let mut offsets: SmallVec<[i64; 16]> = peer_offsets.chain([host_us]).collect();
         offsets.sort_unstable();

@@ -95,6 +95,7 @@ impl Turn {
     /// Advances all clocks to `now`, and to the last reading of the host's clock.
     #[inline]
     pub fn advance_time(&mut self, now: Timestamp) {
+        self.agreed_clock.follow_host_drift(now, &self.settings);
         self.unix_time = self.agreed_clock.get_unix_time(now, &self.settings);
         if self.agreed_clock.has_agreement() {
             self.advance_commit_clock(now);

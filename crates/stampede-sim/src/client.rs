@@ -141,7 +141,7 @@ impl Client {
 
     /// Runs one turn, and returns the requests that it finished.
     pub fn handle_timer(&mut self, io: &mut Io) -> Vec<(Requester, Reply)> {
-        let Io { scheduler, network } = io;
+        let Io { scheduler, network, .. } = io;
         if !self.timer.take_expiry(scheduler.now) {
             return Vec::new();
         }

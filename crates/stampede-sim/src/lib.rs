@@ -29,6 +29,7 @@ mod scheduler;
 mod server;
 mod simulation;
 pub mod stability;
+mod wall_clock;
 mod workload;
 
 pub use calls::CallTicket;

@@ -18,6 +18,7 @@ use tracing::{Level, enabled, trace};
 
 use crate::message::{Message, Node, Verdict, split_batches};
 use crate::scheduler::{Event, Scheduler};
+use crate::wall_clock::WallClock;
 
 /// A larger write arrives in several packets, so receivers see incomplete frames.
 const MAX_PACKET_BYTES: usize = 32 << 10;
@@ -116,6 +117,7 @@ struct HeldFrame {
 pub(crate) struct Io {
     pub scheduler: Scheduler,
     pub network: Network,
+    pub wall_clock: WallClock,
 }
 
 /// All connections and links.

@@ -121,6 +121,11 @@ impl FailureDetector {
         self.peers.get(&server).is_some_and(|peer| now < peer.watched_until)
     }
 
+    /// Returns whether any server [is watched](Self::is_watched).
+    pub fn has_watched_peer(&self, now: Timestamp) -> bool {
+        self.peers.values().any(|peer| now < peer.watched_until)
+    }
+
     /// Returns whether `server` was watched or probed in the last few seconds.
     pub fn is_known(&self, server: ServerId) -> bool {
         self.peers.contains_key(&server)

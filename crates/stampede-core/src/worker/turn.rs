@@ -204,6 +204,7 @@ impl Worker {
             self.agent.handle_peer_change(&mut self.environment);
         }
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
+        self.discard_unused_clock_agreement();
         let turn = &self.environment.turn;
         self.engine.check_timeouts(turn.start_time, &turn.pressure);
         let shutdown_deadline = self.advance_shutdown();
@@ -212,6 +213,22 @@ impl Worker {
         let notice_deadline = self.limit_notifier.send_due_notices(&self.partitions, turn, outbox);
         self.partitions.inject_move(&mut self.environment, &mut self.engine);
         notice_deadline.min(shutdown_deadline)
+    }
+
+    /// A worker without copies pings nobody, so its agreed time would diverge, and cuts would spread it (R70).
+    /// This follows the partitions' timeouts, which watch their peers again after a pause.
+    fn discard_unused_clock_agreement(&mut self) {
+        let Environment { turn, view, peers, .. } = &mut self.environment;
+        if turn.agreed_clock.is_agreement_stale(turn.now)
+            && view.cluster_version >= ClusterVersion::SECOND
+            && !peers.has_watched_peer(turn.start_time)
+            && self
+                .partitions
+                .iterate()
+                .all(|partition| partition.service.get_transactions().is_none())
+        {
+            turn.agreed_clock.discard_agreement();
+        }
     }
 
     /// Flushes the partitions. That releases messages between this worker's own partitions and

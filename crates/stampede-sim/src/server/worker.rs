@@ -11,7 +11,6 @@ use stampede_protocol::time::Timestamp;
 use stampede_wal::{DiskBatch, LogPressure, SyncReport};
 
 use super::connections::Connections;
-use crate::client::WALL_CLOCK_ORIGIN_US;
 use crate::message::Node;
 use crate::network::{Io, Packet, Socket};
 use crate::options::CpuOptions;
@@ -115,7 +114,7 @@ impl WorkerThread {
         let start = self.interrupted_turn_start.take().unwrap_or(now);
         let start_time = to_process_time(start);
         let [start_unix_time, unix_time] = [start, now].map(|time| {
-            let unix_us = WALL_CLOCK_ORIGIN_US + time.0;
+            let unix_us = io.wall_clock.get_unix_us(time);
             Duration::from_micros(unix_us.saturating_add_signed(self.wall_clock_offset_us))
         });
         self.worker.set_unix_time(start_unix_time);

@@ -216,6 +216,13 @@ impl Simulation {
         self.servers[get_index(server)].set_wall_clock_offset(offset_us);
     }
 
+    /// From now on, the correct time and all servers' wall clocks run faster than the monotonic clocks by
+    /// `slew_ppm`. The clients' clocks do not follow.
+    pub fn slew_wall_clocks(&mut self, slew_ppm: i64) {
+        info!(time_us = self.get_time().0, slew_ppm, "slew the wall clocks");
+        self.io.wall_clock.set_slew(slew_ppm, self.io.scheduler.now);
+    }
+
     /// Replaces a client's process by one whose wall clock is ahead by `clock_offset_us`. The
     /// requests of the old process get no reply.
     pub fn restart_client(&mut self, client_index: usize, clock_offset_us: i64) {

@@ -85,7 +85,11 @@ impl Simulation {
         crate::install_tracing();
         let scheduler = Scheduler::new(options.seed);
         let mut simulation = Self {
-            io: Io { scheduler, network: Network::new(options.network) },
+            io: Io {
+                scheduler,
+                network: Network::new(options.network),
+                wall_clock: Default::default(),
+            },
             servers: Vec::new(),
             clients: Vec::new(),
             workload: None,

@@ -17,7 +17,7 @@ use stampede_protocol::{Row, RowKey, Transaction};
 
 use super::{LIVENESS_TIMEOUT, Simulation};
 use crate::calls::CallTicket;
-use crate::client::{Client, Requester, WALL_CLOCK_ORIGIN_US};
+use crate::client::{Client, Requester};
 use crate::message::Node;
 
 /// The pause between two rounds of probe writes.
@@ -54,9 +54,9 @@ impl Simulation {
         self.run_for(Duration::from_millis(200));
     }
 
-    /// Returns the wall clock of a client without an offset.
+    /// Returns the correct wall clock.
     pub fn get_wall_clock_us(&self) -> u64 {
-        WALL_CLOCK_ORIGIN_US + self.get_time().0
+        self.io.wall_clock.get_unix_us(self.get_time())
     }
 
     /// Starts any request: `start` makes one call of the client's machine with the given token.

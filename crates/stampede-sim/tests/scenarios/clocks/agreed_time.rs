@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::Execute;
@@ -16,6 +17,10 @@ use crate::support::*;
 
 const HOUR_US: i64 = 3_600_000_000;
 const YEAR_US: i64 = 365 * 24 * HOUR_US;
+/// The highest rate at which the kernel corrects the frequency of a wall clock.
+const KERNEL_SLEW_PPM: i64 = 500;
+/// Accumulates a drift of 100 ms in 20 s.
+const FAST_SLEW_PPM: i64 = 5000;
 const SERVERS: [ServerId; 3] = [ServerId(1), ServerId(2), ServerId(3)];
 
 /// Returns the distance of a new commit's time from the interval between its request and its response.
@@ -158,4 +163,93 @@ fn principal_with_all_actions_does_not_move_commit_times_ahead() {
         simulation.assert_commit_clock_lead(to_millis(100));
         simulation.run_for(to_millis(100));
     }
+}
+
+/// Asserts that all workers use the correct time, and that `status` lists no problem.
+#[track_caller]
+fn assert_clocks_accepted(simulation: &mut Simulation) {
+    simulation.assert_commit_clock_lead(Duration::ZERO);
+    assert_eq!(measure_commit_error_us(simulation), 0);
+    assert_eq!(list_problems(simulation), [""; 0]);
+    simulation.assert_commit_clock_lead(Duration::ZERO);
+}
+
+#[test]
+fn slewed_clocks_are_accepted_on_slow_links() {
+    for slew_ppm in [FAST_SLEW_PPM, -FAST_SLEW_PPM] {
+        let mut simulation = create_cluster(Options::new(8, 3));
+        for source in SERVERS {
+            for destination in SERVERS.into_iter().filter(|&server| server != source) {
+                simulation.delay_link(source, destination, to_millis(30));
+            }
+        }
+        simulation.slew_wall_clocks(slew_ppm);
+        for _ in 0..20 {
+            simulation.run_for(SECOND);
+            simulation.assert_commit_clock_lead(Duration::ZERO);
+            assert_eq!(measure_commit_error_us(&mut simulation), 0, "slew_ppm={slew_ppm}");
+        }
+        let problems = list_problems(&mut simulation);
+        assert!(problems.iter().all(|text| !text.contains("clock")), "{problems:?}");
+    }
+}
+
+#[test]
+fn drained_server_follows_a_slew_and_a_correction_and_can_serve_again() {
+    let (mut simulation, server) = (create_cluster(Options::new(9, 4)), ServerId(4));
+    simulation.call_planner(PlannerRequest::SetDraining(server, true)).unwrap();
+    simulation.run_for(20 * SECOND);
+    let holds_copy = |partition| simulation.get_members(partition).contains(&server);
+    assert!(!simulation.list_partitions().into_iter().any(holds_copy));
+    simulation.slew_wall_clocks(-FAST_SLEW_PPM);
+    simulation.run_for(20 * SECOND);
+    simulation.assert_commit_clock_lead(Duration::ZERO);
+
+    // A step of all clocks. The commit clocks need twice its size to return to the wall clock.
+    simulation.slew_wall_clocks(-1_000_000);
+    simulation.run_for(to_millis(100));
+    simulation.slew_wall_clocks(0);
+    simulation.run_for(3 * SECOND);
+    assert_clocks_accepted(&mut simulation);
+
+    simulation.call_planner(PlannerRequest::SetDraining(server, false)).unwrap();
+    simulation.migrate(HOME, server);
+    assert_eq!(simulation.find_primary(HOME), Some(server));
+    assert_clocks_accepted(&mut simulation);
+}
+
+#[test]
+fn isolated_or_paused_server_follows_a_slew() {
+    for is_paused in [false, true] {
+        let mut simulation = create_cluster(Options::new(10, 3));
+        simulation.slew_wall_clocks(-KERNEL_SLEW_PPM);
+        if is_paused {
+            simulation.pause_server(SERVERS[2]);
+        } else {
+            simulation.isolate_server(SERVERS[2]);
+        }
+        simulation.run_for(60 * SECOND);
+        simulation.resume_server(SERVERS[2]);
+        simulation.heal_network();
+        for _ in 0..100 {
+            simulation.run_for(to_millis(5));
+            simulation.assert_commit_clock_lead(Duration::ZERO);
+        }
+        simulation.wait_until_healthy();
+        assert_clocks_accepted(&mut simulation);
+    }
+}
+
+#[test]
+fn isolated_or_drained_server_adopts_no_step_of_its_clock() {
+    let (mut simulation, drained_server) = (create_cluster(Options::new(11, 4)), ServerId(4));
+    simulation.call_planner(PlannerRequest::SetDraining(drained_server, true)).unwrap();
+    simulation.run_for(20 * SECOND);
+    simulation.isolate_server(SERVERS[2]);
+    simulation.run_for(15 * SECOND);
+    simulation.step_wall_clock(SERVERS[2], HOUR_US);
+    simulation.step_wall_clock(drained_server, 2 * HOUR_US);
+    simulation.run_for(15 * SECOND);
+    close_timestamp(&mut simulation);
+    simulation.assert_commit_clock_lead(Duration::ZERO);
 }
