@@ -33,7 +33,7 @@ Commit times can still be ahead, after release 0.2.0 or a step of most clocks, s
 |---|---|
 | The lag of a standby, and the age of a backup | At least the monotonic time since the cut advanced |
 | `switchover` | Waits for a cut above the source's commit clocks |
-| `--until`, `--as-of` | Refuse a time whose manifest was stored before its cut, or whose cut is still in the future. They miss a lead that has passed if the modification time was lost, or came from a clock with the same error |
+| `--until`, `--as-of` | Refuse a time whose cut is still in the future, or was when its manifest or a later one was stored ([limits](past-clock-step-hid-a-lead.md)) |
 
 **Failed attempt.** The first comparison waited for the failure detector's next check. That delayed the first commits after `init` by 25 ms and failed 20 scenarios, so a worker now pings at once.
 

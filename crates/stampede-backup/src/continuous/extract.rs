@@ -66,6 +66,8 @@ struct CutSearch {
     /// The nearest timestamps that can be restored, among the manifests so far.
     earlier: Option<CommitTimestamp>,
     later: Option<CommitTimestamp>,
+    /// The chain and the sequence number of the manifest with the first cut after `later`.
+    later_manifest: Option<(Chain, u64)>,
     /// Whether changes follow the manifests of the last cut's chain, or of a later one.
     has_unlisted_changes: bool,
     warnings: Vec<String>,
@@ -187,12 +189,21 @@ impl CutSearch {
                 }
                 Some(timestamp) if timestamp < cut.min_timestamp => {
                     self.later = Some(cut.min_timestamp);
+                    self.later_manifest = Some((chain, manifest.sequence));
                     break;
                 }
                 Some(timestamp) => {
                     if !self.is_commit_time {
-                        let path = chain.locate_manifest(manifest.sequence);
-                        check_commit_clock_lead(location, &path, cut.timestamp).await?;
+                        check_commit_clock_lead(
+                            location,
+                            (chain, manifest.sequence),
+                            cut.timestamp,
+                        )
+                        .await?;
+                        // The clocks may have been corrected only after this chain had ended.
+                        if let Some(later_manifest) = self.later_manifest {
+                            check_commit_clock_lead(location, later_manifest, timestamp).await?;
+                        }
                     }
                     last_plan = Some(Plan { cut: Cut { timestamp, ..cut }, ..plan });
                     break;
@@ -203,15 +214,16 @@ impl CutSearch {
     }
 }
 
-/// Fails if `cut` was ahead of the wall clock when the manifest `path` was stored. The commits that were
-/// acknowledged by a time then have later commit times (R70).
+/// Fails if `cut` was ahead of the wall clock when the manifest `sequence` of `chain`, or a later one, was stored.
+/// The commits that were acknowledged by a time then have later commit times (R70).
 async fn check_commit_clock_lead(
     location: &Location,
-    path: &Path,
+    (chain, sequence): (Chain, u64),
     cut: CommitTimestamp,
 ) -> Result<(), BackupError> {
-    // The clock of the storage may have been ahead too.
-    let stored_time = location.read_modification_time(path).await?.min(get_unix_time());
+    // The clock of the storage may have been ahead too. The manifests from after its correction then show that.
+    let stored_time =
+        location.find_earliest_manifest_time(chain, sequence).await?.min(get_unix_time());
     match Duration::from_nanos(cut.0).saturating_sub(stored_time) {
         lead if lead >= MAX_COMMIT_CLOCK_LEAD => Err(BackupError::CommitTimesAhead(lead)),
         _ => Ok(()),

@@ -379,12 +379,31 @@ impl Location {
         task.await.map_err(io::Error::from)?
     }
 
-    /// Returns when `path` was stored, as the time since 1970 on the clock of the storage.
-    pub(super) async fn read_modification_time(
+    /// Returns the earliest modification time of the manifests of `chain` from `first_sequence` on, as the time
+    /// since 1970 on the clock of the storage.
+    pub(super) async fn find_earliest_manifest_time(
         &self,
-        path: &Path,
+        chain: Chain,
+        first_sequence: u64,
     ) -> Result<std::time::Duration, BackupError> {
-        let time = std::time::SystemTime::from(self.store.head(path).await?.last_modified);
+        let first_path = chain.locate_manifest(first_sequence);
+        let mut earliest_time = self.store.head(&first_path).await?.last_modified;
+        let mut manifests = if self.directory.is_some() {
+            let read_metadata = move |sequence| async move {
+                Ok(self.store.head(&chain.locate_manifest(sequence)).await?)
+            };
+            self.stream_manifests(chain, first_sequence + 1).await?.and_then(read_metadata).boxed()
+        } else {
+            let prefix = Path::from(format!("{chain}/manifests"));
+            self.store
+                .list_with_offset(Some(&prefix), &first_path)
+                .err_into::<BackupError>()
+                .boxed()
+        };
+        while let Some(manifest) = manifests.try_next().await? {
+            earliest_time = earliest_time.min(manifest.last_modified);
+        }
+        let time = std::time::SystemTime::from(earliest_time);
         Ok(time.duration_since(std::time::UNIX_EPOCH).unwrap_or_default())
     }
 

@@ -303,3 +303,32 @@ async fn time_among_commit_times_that_were_ahead_must_be_a_commit_time() {
         assert_eq!(extract_with(&directory, options).await.unwrap().0, timestamp);
     }
 }
+
+#[tokio::test]
+async fn past_lead_that_the_clock_of_the_storage_shared_is_detected() {
+    const SECOND_NS: u64 = 1_000_000_000;
+    for has_second_chain in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let mut chain = TestChain::new(&directory, 1, 10);
+        // All clocks step from 1001 s to 2001 s, and are corrected 2 s later.
+        let manifest_times_s =
+            [(1000, 1000), (2001, 2001), (2002, 2002), (2003, 1004), (3000, 3000)];
+        for (index, (cut_s, stored_s)) in (0..).zip(manifest_times_s) {
+            let mut first_index = index;
+            if has_second_chain && index == 3 {
+                (chain, first_index) = (TestChain::new(&directory, 2, cut_s * SECOND_NS), 0);
+            }
+            let path = directory.path().join(chain.chain.locate_manifest(chain.sequence).as_ref());
+            chain.append_manifest(first_index..=index, index, cut_s * SECOND_NS).await;
+            let stored_time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(stored_s);
+            fs::File::open(path).unwrap().set_modified(stored_time).unwrap();
+        }
+        for timestamp in [1500 * SECOND_NS, 2002 * SECOND_NS] {
+            let error = extract_timestamp(&directory, Some(timestamp)).await.unwrap_err();
+            assert!(matches!(error, BackupError::CommitTimesAhead(_)), "{error}");
+        }
+        for timestamp in [1000 * SECOND_NS, 3000 * SECOND_NS] {
+            assert_eq!(extract_timestamp(&directory, Some(timestamp)).await.unwrap(), timestamp);
+        }
+    }
+}
