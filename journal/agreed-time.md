@@ -38,6 +38,7 @@ Commit times can still be ahead, after release 0.2.0 or a step of most clocks, s
 **Failed attempt.** The first comparison waited for the failure detector's next check. That delayed the first commits after `init` by 25 ms and failed 20 scenarios, so a worker now pings at once.
 
 **Tests.** `clocks::agreed_time`, the unit tests of `AgreedClock`, and `timer_after_a_stall_closes_no_cut_ahead_of_the_wall_clock`. Random runs step the clock of a running server during their other faults, and assert that no commit clock leads.
+Two seeds found leads of 30 and 153 ms: a voter restarted with a clock that was ahead, which shortened its wait for its ceiling in a forced election (`clock_that_is_ahead_does_not_shorten_the_wait_for_a_ceiling`).
 The scenarios of R24 to R39 still make the servers adopt wrong clocks, because safety must not depend on this rule.
 
 ## Cost and limits

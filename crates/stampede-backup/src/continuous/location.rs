@@ -509,6 +509,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn listing_yields_the_earliest_time_of_the_later_manifests() {
+        let directory = tempfile::tempdir().unwrap();
+        let local_location = Location::open(directory.path()).unwrap();
+        for (chain, sequence, time_s) in
+            [(1, 0, 10), (1, 1, 50), (1, 2, 30), (1, 3, 40), (2, 0, 20)]
+        {
+            let path = Chain(chain).locate_manifest(sequence);
+            local_location.create_object(&path, &Object::encode(&[])).await.unwrap();
+            let file = std::fs::File::open(directory.path().join(path.as_ref())).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH + std::time::Duration::from_secs(time_s))
+                .unwrap();
+        }
+        for location in [Location { directory: None, ..local_location.clone() }, local_location] {
+            for (sequence, expected_s) in [(0, 10), (1, 30), (3, 40)] {
+                let time = location.find_earliest_manifest_time(Chain(1), sequence).await.unwrap();
+                assert_eq!(time.as_secs(), expected_s, "sequence={sequence}");
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn reads_find_the_manifests_that_a_listing_omits() {
         let location =
             Location { store: Arc::new(object_store::memory::InMemory::new()), directory: None };

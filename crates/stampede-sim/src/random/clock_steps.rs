@@ -1,4 +1,4 @@
-//! Steps the wall clock of one running server, and checks that no commit clock follows it (R69, R70).
+//! Slews all wall clocks, steps that of one running server, and checks that no commit clock leads (R69, R70).
 
 use std::time::Duration;
 
@@ -13,18 +13,21 @@ use crate::options::choose_value;
 const MINUTE_US: i64 = 60_000_000;
 const YEAR_US: i64 = 365 * 24 * 60 * MINUTE_US;
 const OFFSETS_US: [i64; 6] = [0, 0, MINUTE_US, -MINUTE_US, YEAR_US, 300 * YEAR_US];
+const SLEWS_PPM: [i64; 3] = [0, 500, -500];
 
 /// The clock faults of one run. They overlap all other faults.
 pub(super) struct ClockSteps {
     rng: SmallRng,
     /// The server whose clock steps, if any does.
     server: Option<ServerId>,
+    slew_ppm: i64,
 }
 
 impl ClockSteps {
     pub fn new(seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(!seed);
-        Self { server: rng.random_bool(0.5).then(|| ServerId(rng.random_range(1..=3))), rng }
+        let server = rng.random_bool(0.5).then(|| ServerId(rng.random_range(1..=3)));
+        Self { server, slew_ppm: SLEWS_PPM[(seed / 32) as usize % SLEWS_PPM.len()], rng }
     }
 
     /// Checks the commit clocks, and steps the clock again.
@@ -48,6 +51,7 @@ impl ClockSteps {
         }
         let max_lead = if self.server.is_some() { max_offset } else { Duration::ZERO };
         simulation.assert_commit_clock_lead(max_lead);
+        simulation.slew_wall_clocks(self.slew_ppm);
         if let Some(server) = self.server {
             simulation.step_wall_clock(server, draw_offset(&mut self.rng));
         }
