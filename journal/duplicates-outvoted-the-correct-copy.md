@@ -20,13 +20,16 @@ transaction spread its value. A model tester also noticed that `status` showed n
 | Record each copy's source, so that it votes against the others | The source may itself be a duplicate of one of them |
 | Wait for a third member that copies an image | `move_finishes_while_the_third_member_copies_an_image` took 7 s. A move of the replaced member's own copy goes on without a comparison then |
 
+The first handover waited for any member that answered. A model tester of the fix showed that it then never ended beside a follower that cannot keep up. One that stays behind for the stall timeout
+now counts as missing, unless a difference is known (`handover_finishes_beside_a_follower_that_cannot_keep_up`).
+
 **What remains.** A failover, a graceful stop, and a move or handover beside a missing member compare nothing, because two copies cannot show which is right. After a restart of all three copies,
 `status` lacks a known difference until the next comparison, unless one is a duplicate.
 
 **Tests.** `scenarios::comparison`: `repaired_copy_and_its_source_outvote_no_copy_even_after_a_restart`, `repaired_copy_asks_for_a_comparison_and_then_votes`,
 `planned_handover_makes_no_diverged_copy_the_primary`, `move_leaves_no_diverged_copy` and `three_different_copies_are_reported_and_kept`.
 
-**Cost.** A move or planned handover takes one more pass over the partition on each member, at 256 MB/s or more, and waits for a member that lags. In 0.1.0 that was about half of a move's time;
+**Cost.** A move or planned handover takes one more pass over the partition on each member, at 256 MB/s or more, and a move waits for a member that lags until that needs an image. In 0.1.0 that was about half of a move's time;
 it was not measured again. Each image is followed by a paced comparison. A copy that diverges before that one needs an operator.
 
 ## Two scenarios failed afterward

@@ -18,6 +18,12 @@ Both need cluster version 2.
 
 The first attempt exempted the voters of the recovery from that test, because their clocks may be ahead. A left-out primary then received the buffered request for its vote, and was exempt too. The log now decides.
 
+The first mark ended at any append that arrived 400 ms after the pause. A model tester of the fix resumed the primary a second later: it finished its turn, and that append let both serve the old rows.
+The mark now ends only once the primary's messages have spanned a further failure timeout, which `append_that_a_paused_primary_sends_late_lets_no_paused_member_vote` shows.
+
+That turn could also apply writes with the present time, which passed for commits since the recovery, and stopped the partition in 6 of that tester's 22 runs. A primary that resigns after a pause now reports
+no timestamp after the pause's start (`write_that_a_resumed_primary_cannot_commit_is_no_conflict`).
+
 ## What remains
 
 Two members that are cut off but keep running, or three that start again, still serve the old rows. Let the other servers fail in one run, and recover the partition in another. Those members have the same disks,

@@ -7,6 +7,7 @@
 **Fix.** A primary whose disk has lacked a commit for the stall timeout reports itself as catching up, so its partition is `degraded`. It already timed that lag, to hand over its role under load.
 The planner gives no verdict of full redundancy while a server suspects one with which it shares a partition. `status` names a link whose ends suspect each other; a suspicion in one direction is usually a server that has just failed.
 A disk that has hung for 500 ms fails its own server's probe, and sets `disk_failing`. No peer message changed.
+Another model tester saw 200 beside copies that differ without a majority. They fail the probe too, which `three_different_copies_are_reported_and_kept` shows.
 
 **Tests.** `no_server_is_ready_while_the_disk_of_a_primary_lacks_a_commit` and `no_server_is_ready_while_two_followers_cannot_reach_each_other` failed before the fix.
 

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use stampede_protocol::admin::snapshot::DIFFERENT_COPIES_REASON;
 use stampede_protocol::control::{AgentMessage, Redundancy};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::time::Timestamp;
@@ -66,7 +67,12 @@ fn check_copies(cluster: &Cluster, now: Timestamp) -> Result<Duration, Redundanc
     for (index, partition) in cluster.partitions.iter().enumerate() {
         let id = PartitionId::from_index(index);
         let report = partition.get_report(now).ok_or(Redundancy::NoPrimary(id))?;
-        if !report.is_settled || report.current.len() < report.route.replicas.len() {
+        let has_different_copies =
+            report.failure.as_ref().is_some_and(|(_, cause)| cause == DIFFERENT_COPIES_REASON);
+        if !report.is_settled
+            || has_different_copies
+            || report.current.len() < report.route.replicas.len()
+        {
             return Err(Redundancy::MissingCopy(id));
         }
         oldest_report_at = oldest_report_at.min(partition.reported_at);

@@ -181,6 +181,9 @@ impl Consensus {
             return None;
         }
         self.timer.last_primary_contact = context.turn.now;
+        if let Some(pause) = &mut copy.last_pause {
+            pause.record_primary_contact(context.turn);
+        }
         if epoch > copy.get_epoch() || self.get_followed_primary().is_none() {
             self.start_following(sender, epoch, copy, context);
         }

@@ -133,7 +133,7 @@ impl<'a> ReplicaInspector<'a> {
             byte_count: copy.state.get_byte_count(),
             restore_stream_id: get_restore_stream_id(&copy.state),
             version_clock_offset: get_version_clock_offset(&copy.state),
-            max_timestamp: copy.state.get_max_timestamp(),
+            max_timestamp: copy.get_max_commit_timestamp(),
             may_be_left_out: self.replica.consensus.timer.may_be_left_out(copy),
             recovery_history: copy.read_recovery_history(),
             unix_time: Some(Duration::from_micros(clock_reading.host_us as u64)),

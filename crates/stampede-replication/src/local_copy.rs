@@ -25,6 +25,7 @@ use crate::image::{
 };
 use crate::log::ReplicatedLog;
 use crate::record_writer::RecordWriter;
+use crate::recovery_history::Pause;
 
 /// Multiplies `Settings::max_log_bytes` while a reader has a lease. The product stays below the 4 GiB that a
 /// log can account for.
@@ -53,8 +54,7 @@ pub struct LocalCopy {
     pub(crate) vote_sync_time: Timestamp,
     /// The lineage that is confirmed to supersede the last recovery in the log (R22).
     pub(crate) superseding_lineage: Lineage,
-    /// The replica's epoch at its last long pause, and the time from which no message can be from before it.
-    pub(crate) last_pause: Option<(Epoch, Timestamp)>,
+    pub(crate) last_pause: Option<Pause>,
     pub(crate) receiver: ImageReceiver,
     /// The size of the outdated copy that has left the memory for its image, and is still on disk (R15).
     pub(crate) unloaded_bytes: Option<u64>,

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use stampede_base::Turn;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
@@ -13,7 +14,7 @@ use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::recovery::{ForcedElection, ForcedQuorum, RecoveryHistory, RecoveryId};
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::routing::Route;
-use stampede_protocol::time::CommitTimestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
@@ -32,6 +33,29 @@ pub fn get_recovery_time(state: &PartitionState) -> Option<Duration> {
     let (tag, history): (u8, RecoveryHistory) =
         decode(state.get_store(Space::Metadata).get(key)?.value).ok()?;
     (tag == RECORD_TAG).then_some(history.unix_time)
+}
+
+/// A pause of a replica that was long enough for a recovery to leave it out (R19).
+#[derive(Clone, Copy)]
+pub(crate) struct Pause {
+    pub epoch: Epoch,
+    /// A message from this time on shows that its primary still runs.
+    pub end_time: Timestamp,
+    has_later_contact: bool,
+    /// When it began, if the replica was the primary. That one may have applied writes in the rest of its turn,
+    /// which it could not commit.
+    primary_start_timestamp: Option<CommitTimestamp>,
+}
+
+impl Pause {
+    /// Records a message of the primary. The first ones after the pause prove nothing, because a primary that
+    /// was paused too finishes its turn before it resigns.
+    pub fn record_primary_contact(&mut self, turn: &Turn) {
+        if !self.has_later_contact && self.end_time <= turn.now {
+            (self.end_time, self.has_later_contact) =
+                (turn.now + turn.settings.failure_timeout, true);
+        }
+    }
 }
 
 impl LocalCopy {
@@ -104,10 +128,22 @@ impl LocalCopy {
         is_confirmed
     }
 
+    /// Returns when the pause began in which the replica was the primary, unless its log has a later epoch.
+    fn get_primary_pause_timestamp(&self) -> Option<CommitTimestamp> {
+        let last_epoch = self.log.get_last_position().epoch;
+        self.last_pause.filter(|pause| last_epoch <= pause.epoch)?.primary_start_timestamp
+    }
+
+    /// Returns an upper bound of the timestamps that the copy has committed.
+    pub(crate) fn get_max_commit_timestamp(&self) -> CommitTimestamp {
+        let applied = self.state.get_max_timestamp();
+        self.get_primary_pause_timestamp().map_or(applied, |start| start.min(applied))
+    }
+
     /// Returns the highest commit timestamp, if the copy has one and its log is from before `lineage`.
     fn get_left_out_timestamp(&self, lineage: Lineage) -> Option<CommitTimestamp> {
         let is_earlier = self.log.get_last_position().epoch.get_lineage() < lineage;
-        Some(self.state.get_max_timestamp())
+        Some(self.get_max_commit_timestamp())
             .filter(|&timestamp| is_earlier && timestamp > CommitTimestamp::ZERO)
     }
 
@@ -144,9 +180,16 @@ impl Replica {
     }
 
     /// Gives up the primary role or a candidacy. The pre-votes that follow ask every member for its epoch.
-    pub fn resign_after_pause(&mut self, context: &mut Context<'_>) {
+    pub fn resign_after_pause(&mut self, duration: Duration, context: &mut Context<'_>) {
         if context.cluster.cluster_version >= ClusterVersion::SECOND {
-            self.copy.last_pause = Some((self.get_epoch(), context.cluster.voting_resumes_at));
+            let (epoch, clock) = (self.get_epoch(), context.turn.commit_clock.get_latest());
+            let start_timestamp =
+                CommitTimestamp(clock.0.saturating_sub(duration.as_nanos() as u64));
+            let primary_start_timestamp = (self.consensus.get_primary().map(|_| start_timestamp))
+                .or(self.copy.get_primary_pause_timestamp());
+            let end_time = context.cluster.voting_resumes_at;
+            self.copy.last_pause =
+                Some(Pause { epoch, end_time, has_later_contact: false, primary_start_timestamp });
         }
         if self.consensus.get_follower_mut().is_none() {
             self.consensus.restart_campaign(&mut self.copy, context);

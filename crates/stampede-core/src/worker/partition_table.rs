@@ -241,7 +241,7 @@ impl PartitionTable {
                 && let Some(partition) = self.get_and_mark_dirty(id)
             {
                 environment.view.voting_resumes_at = environment.turn.now + VOTING_DELAY;
-                partition.replica.resign_after_pause(&mut environment.borrow_context());
+                partition.replica.resign_after_pause(pause, &mut environment.borrow_context());
             }
         }
     }

@@ -8,6 +8,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::order::compute_rank;
 use crate::log::ReplicatedLog;
+use crate::recovery_history::Pause;
 use crate::{Context, LocalCopy, View};
 
 /// Slow timers expire on multiples of this period, so that they share wake-ups.
@@ -65,7 +66,7 @@ impl ElectionTimer {
 
     /// Returns whether the replica has had no primary since a pause in which a recovery may have left it out.
     pub fn may_be_left_out(&self, copy: &LocalCopy) -> bool {
-        copy.last_pause.is_some_and(|(epoch, end_time)| {
+        copy.last_pause.is_some_and(|Pause { epoch, end_time, .. }| {
             copy.log.get_last_position().epoch <= epoch && self.last_primary_contact < end_time
         })
     }

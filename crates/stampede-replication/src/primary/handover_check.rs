@@ -2,8 +2,11 @@
 
 use stampede_protocol::comparison::{ComparisonId, ComparisonOutcome, ComparisonStatus};
 use stampede_protocol::id::ServerId;
+use stampede_protocol::limits::REPLICA_COUNT;
+use stampede_protocol::time::Timestamp;
 
 use super::membership::{MembershipStep, NO_MAJORITY_FAILURE};
+use super::stall::is_overdue;
 use super::{MembershipError, Primary};
 use crate::{Context, LocalCopy};
 
@@ -13,6 +16,8 @@ pub struct HandoverCheck {
     pub target: ServerId,
     /// The first comparison that has started after the request.
     minimum: ComparisonId,
+    /// When all members were last caught up, or else the time of the request.
+    complete_at: Timestamp,
 }
 
 impl Primary {
@@ -27,7 +32,8 @@ impl Primary {
             && self.handover_check.is_none_or(|check| check.target != target)
         {
             let minimum = copy.comparator.get_next_id(copy.get_epoch());
-            self.handover_check = Some(HandoverCheck { target, minimum });
+            let complete_at = context.turn.now;
+            self.handover_check = Some(HandoverCheck { target, minimum, complete_at });
             (self.membership.failure, self.is_steady) = (None, false);
         }
         Ok(())
@@ -39,14 +45,22 @@ impl Primary {
         copy: &mut LocalCopy,
         context: &mut Context<'_>,
     ) {
-        let Some(HandoverCheck { target, minimum }) = self.handover_check else { return };
+        let Some(check) = &mut self.handover_check else { return };
+        let view = context.get_view();
+        if self.tracker.iterate_current_members(&copy.log, view).count() == REPLICA_COUNT {
+            check.complete_at = view.turn.now;
+        }
+        let HandoverCheck { target, minimum, complete_at } = *check;
         let outcome = copy.comparator.get_last_outcome();
         let status = copy.comparator.get_status(copy.get_epoch(), Some(minimum));
         let is_equal = outcome.is_none_or(|outcome| outcome == ComparisonOutcome::Equal);
+        // A member that stays behind may never reach the compared entry, so it counts as missing.
+        let is_wait_over =
+            matches!(status, ComparisonStatus::Finished(_)) || is_overdue(complete_at, view.turn);
         if outcome == Some(ComparisonOutcome::NoMajority) {
             self.membership.failure = Some(NO_MAJORITY_FAILURE.to_owned());
-        } else if self.tracker.are_members_responsive(&copy.log, context.get_view())
-            && !(is_equal && matches!(status, ComparisonStatus::Finished(_)))
+        } else if self.tracker.are_members_responsive(&copy.log, view)
+            && !(is_equal && is_wait_over)
         {
             return self.take_membership_step(MembershipStep::Compare, copy, context);
         } else if is_equal {

@@ -50,6 +50,7 @@ impl StallDetector {
     }
 }
 
-fn is_overdue(start_time: Timestamp, turn: &Turn) -> bool {
+/// Returns whether the stall timeout has passed since `start_time`.
+pub fn is_overdue(start_time: Timestamp, turn: &Turn) -> bool {
     turn.now - start_time >= turn.settings.failure_timeout * STALL_TIMEOUT_FACTOR
 }

@@ -89,6 +89,10 @@ fn three_different_copies_are_reported_and_kept() {
     assert_eq!(simulation.count_marks("copies diverged"), 1);
     assert_eq!(simulation.count_marks("diverged copy discarded"), 0);
     assert!(has_difference_problem(&mut simulation));
+    // A stop could pass the role to a wrong copy.
+    assert!(
+        simulation.iterate_workers(ServerId(1)).any(|worker| worker.check_readiness().is_err())
+    );
 }
 
 /// Returns whether `stampede status` reports different copies.

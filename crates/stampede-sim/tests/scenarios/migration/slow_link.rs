@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::{Row, Transaction};
@@ -325,6 +326,24 @@ fn move_finishes_while_the_disk_of_the_third_member_is_stalled() {
     let mut migration = create_migration_within_zone();
     migration.simulation.set_disk_condition(THIRD_MEMBER, DiskCondition::Stalled);
     assert_move_ends_without_third_member(migration);
+}
+
+#[test]
+fn handover_finishes_beside_a_follower_that_cannot_keep_up() {
+    let mut simulation = create_migration().simulation;
+    let [primary, target, lagging] = simulation.get_members(PARTITION);
+    simulation.throttle_link(primary, lagging, LINK_BYTES_PER_S.into());
+    simulation.throttle_link(target, lagging, LINK_BYTES_PER_S.into());
+    write_for(&mut simulation, 3 * LINK_BYTES_PER_S, to_millis(1500));
+    let start_time = simulation.get_time();
+    let request = PlannerRequest::Migrate { partition: PARTITION, target };
+    simulation.start_planner_request(0, request);
+    write_until(&mut simulation, 3 * LINK_BYTES_PER_S, |simulation| {
+        let duration = simulation.get_time() - start_time;
+        assert!(duration < Duration::from_secs(3), "the handover has not finished");
+        simulation.find_primary(PARTITION) == Some(target)
+    });
+    simulation.audit();
 }
 
 fn assert_move_ends_without_third_member(mut migration: Migration) {

@@ -1,6 +1,7 @@
 //! Two members that `--accept-data-loss` has left out are still a quorum (R19, R22).
 
 use stampede_backup::recovery::plan_partition;
+use stampede_client::TransactionOptions;
 use stampede_protocol::id::Lineage;
 
 use super::*;
@@ -10,6 +11,13 @@ use super::*;
 fn recover_without_two_members(is_paused: bool) -> (Simulation, [ServerId; 2], [ServerId; 2]) {
     let mut simulation = create_cluster(Options::new(1, 4));
     commit_deposit(&mut simulation);
+    recover_from_last_member(simulation, is_paused)
+}
+
+fn recover_from_last_member(
+    mut simulation: Simulation,
+    is_paused: bool,
+) -> (Simulation, [ServerId; 2], [ServerId; 2]) {
     let [left_out @ .., survivor] = simulation.get_members(HOME);
     let recovered = [survivor, simulation.find_spare_server(HOME)];
     simulation.run_for(FAILOVER_LIMIT);
@@ -48,6 +56,52 @@ fn paused_members_serve_nothing_although_they_reach_no_recovered_server() {
     simulation.heal_network();
     simulation.wait_until("they have rejoined", |simulation| simulation.is_partition_healthy(HOME));
     assert_eq!(simulation.count_marks("recoveries conflicted"), 0);
+}
+
+#[test]
+fn append_that_a_paused_primary_sends_late_lets_no_paused_member_vote() {
+    let mut simulation = create_cluster(Options::new(1, 4));
+    commit_deposit(&mut simulation);
+    let [primary, follower, _] = simulation.get_members(HOME);
+    intercept(&mut simulation, Verdict::Hold, move |message| {
+        message.source == primary.into()
+            && message.destination == follower.into()
+            && get_append(message, HOME).is_some()
+    });
+    let (mut simulation, left_out, recovered) = recover_from_last_member(simulation, true);
+    simulation.resume_server(follower);
+    simulation.run_for(FAILOVER_LIMIT);
+    simulation.release_held_messages();
+    simulation.resume_server(primary);
+    simulation.run_for(5 * FAILOVER_LIMIT);
+    assert!(!try_deposit(&mut simulation, left_out, recovered));
+}
+
+#[test]
+fn write_that_a_resumed_primary_cannot_commit_is_no_conflict() {
+    let mut simulation =
+        create_cluster(Options { worker_counts: vec![1; 4], ..Options::new(1, 4) });
+    let deposit = create_deposit(&simulation, &[HOME]);
+    simulation.execute(0, &deposit).unwrap();
+    let [primary, lost, survivor] = simulation.get_members(HOME);
+    let recovered = [survivor, simulation.find_spare_server(HOME)];
+    simulation.kill_server(lost);
+    // The news of the recovery must not precede the request.
+    recovered.into_iter().for_each(|server| simulation.disconnect(primary, server));
+    simulation.pause_server_inside_turn(primary);
+    let options = TransactionOptions::default().with_timeout(60 * FAILOVER_LIMIT);
+    simulation.start_request(0, |machine, token| machine.execute(&deposit, &options, token));
+    simulation.run_for(5 * FAILOVER_LIMIT);
+    recover_partition(&mut simulation, HOME, &recovered, Remedy::AcceptDataLoss);
+    simulation.run_for(2 * FAILOVER_LIMIT);
+    let last_index = get_status(&simulation, primary).last.index;
+    simulation.resume_server(primary);
+    simulation.run_for(FAILOVER_LIMIT / 10);
+    assert!(get_status(&simulation, primary).last.index > last_index, "no write was logged");
+    simulation.heal_network();
+    simulation.run_for(5 * FAILOVER_LIMIT);
+    assert_eq!(simulation.count_marks("recoveries conflicted"), 0);
+    commit_deposit(&mut simulation);
 }
 
 #[test]
