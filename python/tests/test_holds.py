@@ -1,6 +1,7 @@
 """`first_of`, `on_expire` and the other options of a hold, through each interface."""
 
 import json
+import signal
 import subprocess
 import time
 import urllib.error
@@ -100,7 +101,9 @@ def test_repeated_import_returns_a_hold_once(private_servers, table):
             process.stdin.close()
             while client.get(table, "lamp", "east") is None:
                 pass
+            process.send_signal(signal.SIGSTOP)
             expire_hold()
+            process.send_signal(signal.SIGCONT)
         expire_hold()
         assert client.get(table, "lamp", "east") == {"available": 1}
 

@@ -304,6 +304,35 @@ async fn start_long_import(
     child
 }
 
+fn send_signal(child: &tokio::process::Child, name: &str) {
+    let process_id = child.id().unwrap().to_string();
+    let status = std::process::Command::new("kill").args([name, &process_id]).status();
+    assert!(status.unwrap().success());
+}
+
+/// Like [`start_long_import`], and stops the process before it has written the row `last`.
+async fn start_stopped_import(
+    cluster: &TestCluster,
+    table: &str,
+    extra_fields: &str,
+) -> tokio::process::Child {
+    let client = cluster.connect().await;
+    // The import can outrun the signal on a busy machine.
+    for attempt_index in 0..5 {
+        let table = format!("{table}{attempt_index}");
+        let mut child = start_long_import(cluster, &table, extra_fields).await;
+        if child.try_wait().unwrap().is_none() {
+            send_signal(&child, "-STOP");
+            if client.get((table.as_str(), "last")).await.unwrap().is_none() {
+                return child;
+            }
+            send_signal(&child, "-CONT");
+        }
+        assert!(child.wait().await.unwrap().success());
+    }
+    panic!("every import of {table} ended before its signal");
+}
+
 #[tokio::test]
 async fn key_that_is_sent_during_an_import_from_a_pipe_is_expired() {
     let cluster = TestCluster::start().await;
@@ -311,23 +340,14 @@ async fn key_that_is_sent_during_an_import_from_a_pipe_is_expired() {
     // An empty cluster would cover no period until `retire-source`.
     client.execute(&create_increment("charged")).await.unwrap();
     for (table, version) in [("plain", ""), ("exported", r#", "version": 1"#)] {
-        let mut child = start_long_import(&cluster, table, version).await;
-        let send_signal = |name: &str| {
-            let process_id = child.id().unwrap().to_string();
-            let status = std::process::Command::new("kill").args([name, &process_id]).status();
-            assert!(status.unwrap().success());
-        };
-        let mut sent_at = Instant::now();
-        send_signal("-STOP");
+        let mut child = start_stopped_import(&cluster, table, version).await;
         wait_until("the covered period reaches a second", async || {
             let status = get_status(&client, "undated", None).await;
             matches!(status, Status::Expired { covered_period: Some(period) } if period.as_secs() >= 1)
         })
         .await;
-        if client.get((table, "last")).await.unwrap().is_none() {
-            sent_at = Instant::now();
-        }
-        send_signal("-CONT");
+        let sent_at = Instant::now();
+        send_signal(&child, "-CONT");
         assert!(child.wait().await.unwrap().success());
         let status = get_status(&client, table, Some(sent_at)).await;
         assert!(matches!(status, Status::Expired { .. }), "{table}: {status:?}");
@@ -337,10 +357,12 @@ async fn key_that_is_sent_during_an_import_from_a_pipe_is_expired() {
 #[tokio::test]
 async fn import_from_a_pipe_outlasts_an_outage() {
     let mut cluster = TestCluster::start().await;
-    let mut child = start_long_import(&cluster, "t", r#", "version": 1"#).await;
+    let mut child = start_stopped_import(&cluster, "t", r#", "version": 1"#).await;
     (0..2).for_each(|index| cluster.pause_server(index));
+    send_signal(&child, "-CONT");
     // This exceeds the timeout of one request.
     tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+    assert!(child.try_wait().unwrap().is_none(), "the import ended during the outage");
     (0..2).for_each(|index| cluster.resume_server(index));
     assert!(child.wait().await.unwrap().success());
 }

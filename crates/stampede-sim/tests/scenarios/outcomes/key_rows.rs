@@ -247,6 +247,7 @@ fn only_an_administrator_records_a_source_in_a_partition_with_rows() {
     // The last call is that of a repeated import, whose source is already recorded.
     for (level, is_ignored) in [
         (AccessLevel::ReadWrite, true),
+        (AccessLevel::ReadWrite, true),
         (AccessLevel::Admin, false),
         (AccessLevel::ReadWrite, false),
     ] {

@@ -119,7 +119,7 @@ fn resend_of_a_lost_request_is_not_committed_by_another_principal_under_its_id()
 fn commit_is_neither_repeated_nor_aborted_after_its_client_has_become_another_principal() {
     let renamed = create_principal("renamed", TABLE, &[Action::Write]);
     for principal in [Principal::ADMIN, renamed] {
-        for mut simulation in create_clusters() {
+        for (mut simulation, is_restricted) in create_clusters().into_iter().zip([false, true]) {
             let id = predict_next_id(&mut simulation);
             let count = intercept(&mut simulation, Verdict::Drop, is_transaction_response);
             let ticket = simulation.start_transaction(OWNER, &create_deposit(&simulation, &[HOME]));
@@ -132,7 +132,8 @@ fn commit_is_neither_repeated_nor_aborted_after_its_client_has_become_another_pr
             assert_eq!(read_balances(&mut simulation)[0], 3);
             // To the home, the owner's query is like one about an id that another principal has taken.
             let status = simulation.query_status(OWNER, &StatusQuery::Id(id));
-            assert!(matches!(status, Ok(Status::Committed | Status::Expired { .. })), "{status:?}");
+            let is_expired = matches!(status, Ok(Status::Expired { .. }));
+            assert!(status == Ok(Status::Committed) || is_restricted && is_expired, "{status:?}");
             assert_eq!(simulation.query_status(0, &StatusQuery::Id(id)), Ok(Status::Committed));
         }
     }
