@@ -143,14 +143,38 @@ impl SpaceBudget {
     }
 
     fn compute_small_log_bytes(&self) -> u64 {
-        (SMALL_LOG_RATIO * self.sample.data_bytes)
-            .min(self.options.max_small_log_bytes)
-            .max(self.options.min_checkpoint_interval_bytes)
+        (SMALL_LOG_RATIO * self.sample.data_bytes).min(self.options.max_small_log_bytes)
     }
 
     /// Returns the size of the log at which a cycle starts.
     fn compute_cycle_threshold(&self) -> u64 {
-        let ample_bytes = self.sample.data_bytes.max(self.compute_small_log_bytes());
+        let ample_bytes = (self.sample.data_bytes.max(self.compute_small_log_bytes()))
+            .max(self.options.min_checkpoint_interval_bytes);
         ample_bytes.min(self.compute_free_bytes(0) / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn growth_during_a_cycle_follows_the_data_below_the_minimum_interval() {
+        for (data_mib, expected_mib) in [(1, 153), (30, 153), (50, 200), (500, 2000)] {
+            let budget = SpaceBudget {
+                options: LogOptions::new(true, 0),
+                sample: SpaceSample {
+                    data_bytes: data_mib << 20,
+                    concurrent_bytes: 0,
+                    capacity_bytes: 1 << 40,
+                    available_bytes: 1 << 40,
+                },
+                image_bytes: 0,
+                image_file_count: 0,
+                unstable_bytes: 0,
+                padding_bytes: 0,
+            };
+            assert_eq!(budget.compute_cycle_growth() >> 20, expected_mib, "data_mib={data_mib}");
+        }
     }
 }
