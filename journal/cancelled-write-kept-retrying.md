@@ -27,9 +27,14 @@ by then. So a write that conflicts with a running one of its loop first yields f
 | Send it only after the running write has ended | One unavailable partition would block the writes of healthy rows, and a hot row would take one write for each round trip |
 | Yield while `all_tasks()` shows new cancellations | It visits every task for each such write, and never ends under steady cancellations |
 
+In a busy loop the later write could end within those iterations, and the cancelled task then saw no conflict: a model tester lost 27 of 120 writes through five `TaskGroup`s. So a write counts as running for ten iterations
+after its start, even if it has ended. That costs one callback in each such iteration (`test_write_that_starts_after_its_nested_cancellation_overwrites_no_ended_write`).
+
 **Go and Node.** A model tester of the clients saw 1 to 4% of the writes that follow a cancellation overwritten. A goroutine forwards the end of its context only when it wakes, and Node runs the application's earlier
 abort listeners first. Neither offers an earlier hook. So the library lists the cancellable running writes that conflict with a new one, and the package tests their contexts or signals before it starts that.
 A Go write also tests its own context once it is listed, because that may have ended just before. This costs a write with a context or a signal one more message to the library, and each write one test for each running write that conflicts with it.
+
+Node 20 aborts a signal of `AbortSignal.any` only after the listeners of its source, so a model tester still saw 3% overwritten. A write with conflicts therefore starts from a microtask, after all listeners.
 
 **Rust.** `JoinHandle::abort` only asks the runtime to drop the future, and the task may even start its write afterwards. Without awaiting the handle, the conformance test fails in both modes. The client cannot observe the request, so the manual says to await the handle.
 

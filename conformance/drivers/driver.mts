@@ -262,10 +262,11 @@ const scenarios: Record<string, () => Promise<void>> = {
           .put(table, `draft-${index}`, { row: {} })
           .put(table, `${index}`, { row: {} });
       };
+      const options = { signal: index % 2 ? AbortSignal.any([signal]) : signal };
       await Promise.allSettled([
         argument === "one_shot"
-          ? client.execute(addDraft(new Transaction()), { signal })
-          : client.transact(addDraft, { signal }),
+          ? client.execute(addDraft(new Transaction()), options)
+          : client.transact(addDraft, options),
         once(signal, "abort"),
       ]);
       await finalWrite;

@@ -88,7 +88,10 @@ export class Session {
       }
       if (signal) this.#signalsById.set(id, signal);
       if (signal?.aborted) this.cancelRequest(id);
-      if (immediate?.conflicting_ids) this.#startWrite(id, immediate.conflicting_ids);
+      const conflictingIds = immediate?.conflicting_ids;
+      // Node 20 aborts a signal of `AbortSignal.any` only after the listeners of its source have run.
+      if (conflictingIds?.length) queueMicrotask(() => this.#startWrite(id, conflictingIds));
+      else if (conflictingIds) this.#startWrite(id, conflictingIds);
       return parseResponse(await new Promise((resolve) => this.#resolvers.set(id, resolve))) as T;
     } catch (error) {
       if (signal?.aborted) (error as Error).cause = signal.reason;

@@ -4,6 +4,7 @@ import asyncio
 import inspect
 import itertools
 import weakref
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import Any, Literal, Self, TypeVar, Unpack, cast, overload
 
@@ -44,7 +45,30 @@ class _Dispatcher:
         self.running_writes = _native.RunningWrites()
         self.futures: dict[int, asyncio.Future[Any]] = {}
         self.request_ids = itertools.count()
+        self._iteration_count = 0
+        # The `_iteration_count` at which each retained write expires, and its id.
+        self._retained_writes: deque[tuple[int, int]] = deque()
         loop.add_reader(self.queue.fileno(), self._resolve_futures)
+
+    def retain_write(self, request: "_native.Request[T]") -> None:
+        """Count `request` as running until every earlier cancellation has reached its task.
+
+        In a busy loop it can end before that, and a cancelled task can then still start a write.
+        """
+        if not self._retained_writes:
+            asyncio.get_running_loop().call_soon(self._expire_writes)
+        write_id = next(self.request_ids)
+        self.running_writes.add_request(request, write_id)
+        # `_expire_writes` may still run in this iteration, and first in the last one.
+        expiry = self._iteration_count + _MAX_CANCELLATION_DEPTH + 2
+        self._retained_writes.append((expiry, write_id))
+
+    def _expire_writes(self) -> None:
+        self._iteration_count += 1
+        while self._retained_writes and self._retained_writes[0][0] <= self._iteration_count:
+            self.running_writes.remove_request(self._retained_writes.popleft()[1])
+        if self._retained_writes:
+            asyncio.get_running_loop().call_soon(self._expire_writes)
 
     def _resolve_futures(self) -> None:
         for request_id, result in self.queue.drain():
@@ -83,12 +107,14 @@ async def _wait_for_cancellations(request: "_native.Request[T]") -> None:
         raise
 
 
-async def _run_request(request: "_native.Request[T]") -> T:
+async def _run_request(request: "_native.Request[T]", *, can_write: bool = False) -> T:
     loop = asyncio.get_running_loop()
     dispatcher = _dispatchers.get(loop) or _dispatchers.setdefault(loop, _Dispatcher(loop))
     request_id = next(dispatcher.request_ids)
     has_conflict = dispatcher.running_writes.add_request(request, request_id)
     try:
+        if can_write:
+            dispatcher.retain_write(request)
         if has_conflict:
             await _wait_for_cancellations(request)
         future: _RequestFuture[T] = _RequestFuture(loop=loop)
@@ -122,7 +148,7 @@ class AsyncPreparedTransaction:
 
     async def execute(self, *, timeout: float | None = None) -> Commit:
         """Run the transaction, once. An abort is final, because a retry would need another id."""
-        return await _run_request(self._prepared.execute(timeout))
+        return await _run_request(self._prepared.execute(timeout), can_write=True)
 
 
 class AsyncInteractiveTransaction(BaseInteractiveTransaction):
@@ -179,7 +205,7 @@ class AsyncClient(BaseClient):
         """Run a one-shot transaction: see `Client.execute`."""
         options = _native.Options(idempotency_key, timeout, until_settled)
         return await _run_request(
-            self._client.execute(transaction._operations, options, retain_results)
+            self._client.execute(transaction._operations, options, retain_results), can_write=True
         )
 
     async def get(
@@ -306,7 +332,7 @@ class AsyncClient(BaseClient):
                 if (step := await _run_request(attempt._abort_attempt(error))) is None:
                     raise
             else:
-                step = await _run_request(handle.commit())
+                step = await _run_request(handle.commit(), can_write=True)
             finally:
                 handle.close()
             if isinstance(step, Commit):

@@ -71,6 +71,47 @@ async def await_in_task_group(call):
         group.create_task(call)
 
 
+@pytest.mark.parametrize("mode", ["one_shot", "interactive"])
+@pytest.mark.parametrize("depth", [5, 8])
+def test_write_that_starts_after_its_nested_cancellation_overwrites_no_ended_write(
+    cluster, table, depth, mode
+):
+    async def occupy_loop():
+        while True:
+            # A commit takes less than an iteration.
+            time.sleep(0.01)
+            await asyncio.sleep(0)
+
+    async def write_draft(client, key, level, is_waiting, delay_count):
+        async def add_draft(transaction):
+            is_waiting.set()
+            for _ in range(delay_count):
+                await asyncio.sleep(0)
+            return transaction.put(table, key, row={})
+
+        if level > 0:
+            await await_in_task_group(write_draft(client, key, level - 1, is_waiting, delay_count))
+        elif mode == "one_shot":
+            await client.execute(await add_draft(Transaction()))
+        else:
+            await client.transact(add_draft)
+
+    async def overwrite_drafts():
+        async with stampede.AsyncClient(cluster, timeout=30) as client:
+            load = asyncio.create_task(occupy_loop())
+            for delay_count in range(12):
+                key, is_waiting = str(delay_count), asyncio.Event()
+                task = asyncio.create_task(write_draft(client, key, depth, is_waiting, delay_count))
+                await is_waiting.wait()
+                task.cancel()
+                await client.execute(Transaction().put(table, key, row={"is_final": True}))
+                await asyncio.wait([task])
+            load.cancel()
+            return [await client.get(table, str(index)) for index in range(12)]
+
+    assert asyncio.run(overwrite_drafts()) == 12 * [{"is_final": True}]
+
+
 @pytest.mark.parametrize("depth", [1, 8])
 @pytest.mark.parametrize("wrap", [lambda call: asyncio.wait_for(call, 30), await_in_task_group])
 def test_write_is_not_overwritten_by_a_cancelled_task_that_waits_for_other_tasks(
