@@ -8,6 +8,9 @@ principal that may write some other table. [The earlier fix](reader-locked-rows-
 **Fix.** A request that touches a table on which its principal has no writing action is at most 100 ms old at its arrival, or 1 s if the principal may write another table. It keeps that priority while it waits, so it is not starved either.
 The scheduler of reservations applies the same bound.
 
+A client repeats its `Schedule` every 100 ms, and the first fix bounded the age anew each time. A model tester saw 20 of 20 such checkouts starve in a queue of 2 s. The scheduler now keeps the priority
+of a wait that is repeated for the same rows, and not that of a grant (`principal_that_only_reads_one_of_its_tables_does_not_starve_in_a_long_queue`).
+
 **Rejected.** Refusing such reservations would leave an honest interactive transaction without them as soon as it reads a price.
 
 **Cost.** Such a transaction loses its precedence over younger ones once its retries exceed the bound. It can still delay a write by that bound and one lease.

@@ -46,7 +46,7 @@ impl ClientClock {
 
     /// Records `priority` of `client`, and returns the priority of the same age on the median clock.
     #[inline]
-    fn convert_priority(
+    pub fn convert_priority(
         &mut self,
         client: ClientHandle,
         priority: Priority,

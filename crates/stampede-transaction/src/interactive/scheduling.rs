@@ -43,16 +43,18 @@ pub(super) fn handle_schedule(
         return Err(Error::new(ErrorCode::Overloaded, message));
     }
     context.policies.scheduler_budget.check_request(rows.len(), now)?;
+    let previous_priority = scheduler.find_waiting_priority(reservation, &rows);
     scheduler.remove(reservation, now);
     if rows.is_empty() {
         scheduler.granted_callers.push(caller);
     } else {
-        let priority = context.policies.client_clock.admit_priority(
-            caller.client,
-            (priority, age_ms),
-            operations,
-            now,
-        );
+        let clock = &mut context.policies.client_clock;
+        let claimed = clock.convert_priority(caller.client, priority, age_ms, now);
+        let limited =
+            caller.client.principal.limit_priority(claimed, operations, clock.get_present(now));
+        // A repeated request keeps the age that it has gained in the queue.
+        let priority =
+            previous_priority.map_or(limited, |previous| previous.clamp(claimed, limited));
         // The other half is for the answer, by which the client tells a queue from an outage.
         let deadline = now + Duration::from_millis(timeout_ms.into()) / 2;
         let turn = &mut *context.messenger.turn;

@@ -9,9 +9,10 @@ mod budget;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use stampede_base::Trace;
 use stampede_protocol::time::Timestamp;
@@ -46,6 +47,15 @@ pub(crate) struct Request {
     pub trace: Trace,
 }
 
+/// A wait that has timed out, and that a repeated request continues.
+struct OverdueWait {
+    /// Measures the transaction's whole wait.
+    trace: Trace,
+    end_time: Timestamp,
+    priority: Priority,
+    rows_hash: u64,
+}
+
 #[derive(Default)]
 struct RowQueue {
     is_granted: bool,
@@ -68,9 +78,8 @@ pub(crate) struct Scheduler {
     pub granted_callers: Vec<Caller>,
     /// The traces of the waits that have just ended.
     pub ended_traces: Vec<Trace>,
-    /// By reservation, the trace of each overdue wait and the time of its end. A repeated request
-    /// continues the trace, so that it measures the transaction's whole wait.
-    overdue_waits: FxHashMap<u64, (Trace, Timestamp)>,
+    /// By reservation.
+    overdue_waits: FxHashMap<u64, OverdueWait>,
 }
 
 impl Scheduler {
@@ -198,8 +207,13 @@ impl Scheduler {
             let request = self.requests.get_mut(&reservation).expect("only this loop removes it");
             if is_overdue(request) {
                 if request.caller.is_some() {
-                    self.overdue_waits
-                        .insert(reservation, (std::mem::take(&mut request.trace), now));
+                    let wait = OverdueWait {
+                        trace: std::mem::take(&mut request.trace),
+                        end_time: now,
+                        priority: request.priority,
+                        rows_hash: FxBuildHasher.hash_one(&request.rows),
+                    };
+                    self.overdue_waits.insert(reservation, wait);
                 }
                 callers.extend(self.remove(reservation, now));
             }
@@ -207,9 +221,18 @@ impl Scheduler {
         callers
     }
 
+    /// Returns the priority with which `reservation` waits for exactly `rows`, or did until it became overdue.
+    pub fn find_waiting_priority(&self, reservation: u64, rows: &RowHashes) -> Option<Priority> {
+        if let Some(request) = self.requests.get(&reservation) {
+            return (request.caller.is_some() && request.rows == *rows).then_some(request.priority);
+        }
+        let wait = self.overdue_waits.get(&reservation)?;
+        (wait.rows_hash == FxBuildHasher.hash_one(rows)).then_some(wait.priority)
+    }
+
     /// Takes the trace of `reservation`, if its previous request became overdue while it waited.
     pub fn take_overdue_trace(&mut self, reservation: u64) -> Option<Trace> {
-        self.overdue_waits.remove(&reservation).map(|(trace, _)| trace)
+        self.overdue_waits.remove(&reservation).map(|wait| wait.trace)
     }
 
     /// Removes the overdue waits that no request has continued. Yields each trace with its end time.
@@ -218,8 +241,8 @@ impl Scheduler {
         now: Timestamp,
     ) -> impl Iterator<Item = (Trace, Timestamp)> {
         self.overdue_waits
-            .extract_if(move |_, (_, end_time)| now - *end_time >= RENEWAL_TIMEOUT)
-            .map(|(_, wait)| wait)
+            .extract_if(move |_, wait| now - wait.end_time >= RENEWAL_TIMEOUT)
+            .map(|(_, wait)| (wait.trace, wait.end_time))
     }
 
     /// Updates the scheduler's share of `budget`.

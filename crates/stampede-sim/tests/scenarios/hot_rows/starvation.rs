@@ -7,10 +7,12 @@ use stampede_client::{Target, TransactionOptions};
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::principal::{Action, Principal, PrincipalDefinition};
 use stampede_protocol::transaction::{Priority, Reserve, TransactionRequest};
 use stampede_protocol::{Comparison, Row, Scan, Transaction};
 use stampede_sim::{Options, Simulation, Ticket, Verdict};
 
+use crate::outcomes::owners::create_principal;
 use crate::support::*;
 
 /// The partition that loses its quorum.
@@ -179,6 +181,37 @@ fn clients_share_a_row_whatever_their_clocks() {
             let is_fair = counts.iter().all(|&count| count > count_commits(&loops) / 4);
             assert!(is_fair, "commits {counts:?} with an offset of {offset_s} s");
         }
+    }
+}
+
+#[test]
+fn principal_that_only_reads_one_of_its_tables_does_not_starve_in_a_long_queue() {
+    let writer = create_principal("storefront", TABLE, &[Action::Read, Action::Write]);
+    let mut definition = PrincipalDefinition::clone(&writer);
+    definition.tables.insert("prices".into(), vec![Action::Read]);
+    let storefront = Principal::intern_definition(definition).unwrap();
+    for price_partition in [PARTICIPANT, HOME] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        simulation.set_client_principal(2, storefront);
+        let mut reads = create_account_reads(&simulation, &[HOME]);
+        reads.get(("prices", &simulation.find_key(price_partition)));
+        let (reads, writes) = ([reads], create_deposit(&simulation, &[HOME]));
+        let client_indexes = [1; 100].into_iter().chain([2; 5]);
+        let mut loops = Vec::from_iter(
+            client_indexes.map(|index| TransactionLoop::new(index, &reads, &writes)),
+        );
+        // Each transaction holds the row for one step, so a wait takes about 2 s.
+        for _ in 0..2 {
+            loops.iter_mut().for_each(|transaction_loop| transaction_loop.commit_count = 0);
+            for _ in 0..300 {
+                loops
+                    .iter_mut()
+                    .for_each(|transaction_loop| transaction_loop.take_step(&mut simulation));
+                simulation.run_for(to_millis(20));
+            }
+        }
+        let counts = Vec::from_iter(loops.chunks(1).map(count_commits));
+        assert!(!counts.contains(&0), "commits {counts:?} with prices in {price_partition:?}");
     }
 }
 
