@@ -13,7 +13,7 @@ A principal keeps its client for writes, because that client settles an unknown 
 | One more client for all reads | Small reads of other principals would still wait |
 | A client for each principal, without a bound | Each connects to every server, from every thread of every server |
 
-**Cost.** Up to 16 times the gateway's connections, which the budget of descriptors reserves. Below 8,192 descriptors for each worker there are fewer clients, and below 1,024 only one.
+**Cost.** Up to 16 times the gateway's connections, as far as [descriptors are spare](gateway-reserve-refused-all-clients.md). Below 8,192 descriptors for each worker there are fewer clients, and below 1,024 only one.
 An unknown write no longer holds back the writes of other principals. The effect on throughput was not measured.
 
 **Remains.** Callers with one principal, which includes all in a cluster without credentials, still wait behind each other's large reads with their own reads.

@@ -89,7 +89,7 @@ pub(crate) async fn read_feed(
         Ok(())
     };
     let page =
-        request.read_page(gateway.clients.get_client(principal, false)?, reserve_bytes).await?;
+        request.read_page(&gateway.clients.get_client(principal, false)?, reserve_bytes).await?;
     Ok(run_blocking(move || create_charged_response(&FeedReadResponse::from(&page), charge)).await)
 }
 

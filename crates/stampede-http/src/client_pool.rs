@@ -4,7 +4,8 @@
 //! and the writes of each principal have a client of their own, as long as there are enough.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, OnceLock};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use stampede_client::{Client, ClientOptions, Error};
 use stampede_protocol::principal::Principal;
@@ -12,37 +13,41 @@ use stampede_protocol::principal::Principal;
 /// Clients that are created at their first use. Those with even indexes write.
 pub(crate) struct ClientPool {
     options: ClientOptions,
-    clients: Box<[OnceLock<Client>]>,
-    /// The names of the principals that have written, and of those that have read, each with its index
-    /// in `clients`. It never changes, because a client settles its unknown writes before later ones.
-    indexes: Mutex<[BTreeMap<String, usize>; 2]>,
+    max_count: Arc<AtomicUsize>,
+    state: Mutex<PoolState>,
+}
+
+struct PoolState {
+    clients: Vec<Option<Client>>,
+    /// The names of the principals that have written, and of those that have read, each with its index in `clients`
+    /// modulo their number. It never changes, because a client settles its unknown writes before later ones.
+    indexes: [BTreeMap<String, usize>; 2],
 }
 
 impl ClientPool {
     /// `first_client` has `options`, and is one of the `max_count` clients.
-    pub fn new(first_client: Client, options: ClientOptions, max_count: usize) -> Self {
-        let other_clients = (1..max_count).map(|_| OnceLock::new());
-        let clients = [OnceLock::from(first_client)].into_iter().chain(other_clients).collect();
-        Self { options, clients, indexes: Mutex::default() }
+    pub fn new(first_client: Client, options: ClientOptions, max_count: Arc<AtomicUsize>) -> Self {
+        let state = PoolState { clients: vec![Some(first_client)], indexes: Default::default() };
+        Self { options, max_count, state: Mutex::new(state) }
     }
 
-    /// Returns the client for the writes of `principal`, or else for its reads.
-    pub fn get_client(&self, principal: Principal, can_write: bool) -> Result<&Client, Error> {
+    /// Returns the client for the writes of `principal`, or else for its reads. Drops the clients beyond `max_count`.
+    pub fn get_client(&self, principal: Principal, can_write: bool) -> Result<Client, Error> {
+        let PoolState { clients, indexes } =
+            &mut *self.state.lock().expect("a panic aborts the process");
+        clients.resize(self.max_count.load(Ordering::Relaxed), None);
         let kind_index = usize::from(!can_write);
-        let index = {
-            let indexes = &mut self.indexes.lock().expect("a panic aborts the process")[kind_index];
-            indexes.get(&principal.name).copied().unwrap_or_else(|| {
-                let index = (2 * indexes.len() + kind_index) % self.clients.len();
-                indexes.insert(principal.name.clone(), index);
-                index
-            })
-        };
-        if let Some(client) = self.clients[index].get() {
-            return Ok(client);
+        let indexes = &mut indexes[kind_index];
+        let index = indexes.get(&principal.name).copied().unwrap_or_else(|| {
+            let index = 2 * indexes.len() + kind_index;
+            indexes.insert(principal.name.clone(), index);
+            index
+        }) % clients.len();
+        if let Some(client) = &clients[index] {
+            return Ok(client.clone());
         }
         // This fails while the process has no free descriptor, and the next request tries again.
-        let client = Client::new(self.options.clone())?;
-        Ok(self.clients[index].get_or_init(|| client))
+        Ok(clients[index].insert(Client::new(self.options.clone())?).clone())
     }
 }
 
@@ -56,19 +61,25 @@ mod tests {
     async fn reads_and_writes_of_each_principal_keep_their_own_client() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let options = ClientOptions::new([listener.local_addr().unwrap().to_string()]);
-        let pool = ClientPool::new(Client::new(options.clone()).unwrap(), options, 4);
+        let max_count = Arc::new(AtomicUsize::new(4));
+        let pool =
+            ClientPool::new(Client::new(options.clone()).unwrap(), options, Arc::clone(&max_count));
         let get_index = |name: &str, can_write, feed: &str| {
             let (name, feeds) = (name.to_owned(), [feed.to_owned()].into());
             let definition = PrincipalDefinition { name, feeds, ..Default::default() };
             let principal = Principal::intern_definition(definition).unwrap();
-            let client = pool.get_client(principal, can_write).unwrap();
-            let is_client = |cell: &OnceLock<_>| matches!(cell.get(), Some(other) if std::ptr::eq(client, other));
-            pool.clients.iter().position(is_client).unwrap()
+            // The pool creates only the client that it returns.
+            pool.state.lock().unwrap().clients.fill(None);
+            pool.get_client(principal, can_write).unwrap();
+            pool.state.lock().unwrap().clients.iter().position(Option::is_some).unwrap()
         };
         // The second feed stands for an edit of the permissions.
         for feed in ["first", "second"] {
             assert_eq!(["a", "b", "c"].map(|name| get_index(name, false, feed)), [1, 3, 1]);
             assert_eq!(["c", "a", "b"].map(|name| get_index(name, true, feed)), [0, 2, 0]);
         }
+        max_count.store(2, Ordering::Relaxed);
+        assert_eq!([false, true].map(|can_write| get_index("b", can_write, "first")), [1, 0]);
+        assert_eq!(pool.state.lock().unwrap().clients.len(), 2);
     }
 }

@@ -27,6 +27,7 @@ mod upgrade;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use stampede_client::{Client, ClientOptions};
 use stampede_credentials::Credentials;
@@ -53,8 +54,8 @@ pub struct HttpOptions {
     pub event_loops: Vec<Arc<EventLoop>>,
     /// The largest number of connections. A further one replaces an idle one, or is refused.
     pub max_connection_count: usize,
-    /// The largest number of cluster clients of each loop: 1, or an even number.
-    pub max_client_count: usize,
+    /// The largest number of cluster clients of each loop: 1, or an even number. It falls as the cluster grows.
+    pub max_client_count: Arc<AtomicUsize>,
     /// The memory for large requests and responses.
     pub max_buffered_bytes: usize,
 }

@@ -92,7 +92,11 @@ impl ConnectionService {
         let client_options = options.client_options.clone();
         let client = Client::new(client_options.clone()).map_err(io::Error::other)?;
         let gateway = Gateway {
-            clients: ClientPool::new(client.clone(), client_options, options.max_client_count),
+            clients: ClientPool::new(
+                client.clone(),
+                client_options,
+                Arc::clone(&options.max_client_count),
+            ),
             client,
             policy: AccessPolicy::new(credentials.clone(), options.listener.local_addr()?.ip()),
             event_loop: Arc::clone(event_loop),

@@ -57,7 +57,7 @@ pub(crate) async fn execute_transaction(
     let is_large = charge.is_some();
     let execution = async move {
         let _charge = charge;
-        let client = gateway.clients.get_client(principal, transaction.can_write())?;
+        let client = &gateway.clients.get_client(principal, transaction.can_write())?;
         let result = client.execute_since(&transaction, &options, started_at).await;
         if result.as_ref().is_err_and(|failure| failure.is_retryable()) {
             Box::pin(check_key_expiry(client, &options)).await?;
@@ -134,7 +134,7 @@ pub(crate) async fn query_status(
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
         principal.check_key_retention(query.key_retention_ms.unwrap_or_default())?;
         let is_by_id = query.transaction_id.is_some();
-        let mut status = query.query_status(gateway.clients.get_client(principal, true)?).await?;
+        let mut status = query.query_status(&gateway.clients.get_client(principal, true)?).await?;
         if let Status::Aborted { error, .. } = &mut status {
             principal.redact_error(error);
             if is_by_id {

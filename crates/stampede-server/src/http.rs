@@ -4,6 +4,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use mio::Registry;
 use stampede_client::ClientOptions;
@@ -36,6 +37,8 @@ pub(crate) fn create_client_options(
 
 pub(crate) struct HttpService {
     pub monitor: Arc<ServerMonitor>,
+    /// The largest number of cluster clients of each event loop.
+    pub client_count: Arc<AtomicUsize>,
     /// One for each worker.
     event_loops: Vec<Arc<EventLoop>>,
     stop_sender: oneshot::Sender<()>,
@@ -65,6 +68,7 @@ impl HttpService {
         let event_loops = (0..server_options.worker_count)
             .map(|_| EventLoop::new().map(Arc::new))
             .collect::<io::Result<Vec<_>>>()?;
+        let client_count = Arc::new(AtomicUsize::new(budgets.compute_gateway_client_count(1)));
         let options = HttpOptions {
             listener,
             client_options,
@@ -72,7 +76,7 @@ impl HttpService {
             monitor: monitor.clone(),
             event_loops: event_loops.clone(),
             max_connection_count: budgets.max_http_connection_count,
-            max_client_count: budgets.gateway_client_count,
+            max_client_count: Arc::clone(&client_count),
             max_buffered_bytes: budgets.max_http_buffered_bytes,
         };
         let (stop_sender, stop_receiver) = oneshot::channel();
@@ -80,7 +84,7 @@ impl HttpService {
         let exit = spawn_thread("http".to_owned(), move || {
             Builder::new_current_thread().enable_all().build()?.block_on(serve)
         })?;
-        Ok(Self { monitor, event_loops, stop_sender, exit })
+        Ok(Self { monitor, client_count, event_loops, stop_sender, exit })
     }
 
     /// Creates the host through which the worker `index`, which polls `registry`, runs its event loop.

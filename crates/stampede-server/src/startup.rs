@@ -157,6 +157,7 @@ async fn start_threads(
         disk: DiskQueue::new(options.memory_limit_bytes),
         options,
         budgets,
+        gateway_client_count: Arc::clone(&http.client_count),
         info,
         incarnation,
         cluster: cluster.map(Into::into).unwrap_or_default(),

@@ -71,6 +71,8 @@ impl WorkerHandle {
 pub(crate) struct ServerState {
     pub options: ServerOptions,
     pub budgets: Budgets,
+    /// [`Budgets::compute_gateway_client_count`] for the known peers.
+    pub gateway_client_count: Arc<AtomicUsize>,
     pub info: ServerInfo,
     pub incarnation: Incarnation,
     /// Set once, by the data directory, by `init` or by the first peer.
@@ -178,7 +180,7 @@ impl ServerState {
             None => self.workers.iter().min_by_key(get_client_count).expect("a worker exists"),
         };
         if let Remote::Peer { identity: ServerIdentity { info, .. }, .. } = &remote {
-            self.lock_peer_addresses().insert(info.id, info.address.clone());
+            self.record_peer_address(info);
             if info.address.parse::<SocketAddr>().is_err()
                 && let Some(Ok(port)) = info.address.rsplit(':').next().map(str::parse)
                 && let Some(Ok(remote)) = stream.get_socket().map(|socket| socket.peer_addr())
@@ -190,6 +192,13 @@ impl ServerState {
             worker.client_count.fetch_add(1, Ordering::Relaxed);
         }
         worker.mailbox.send(Message::Connected(Box::new((stream, remote))));
+    }
+
+    fn record_peer_address(&self, peer: &ServerInfo) {
+        let mut addresses = self.lock_peer_addresses();
+        addresses.insert(peer.id, peer.address.clone());
+        let client_count = self.budgets.compute_gateway_client_count(addresses.len() + 1);
+        self.gateway_client_count.store(client_count, Ordering::Relaxed);
     }
 
     /// Refuses a further client at the limit, which keeps file descriptors for peers and the log.
