@@ -32,3 +32,7 @@ floors by a second.
 
 **Remains.** If most clocks are behind by less than the backup's age, nothing contradicts them but the command's clock. That looks exactly like one clock that is ahead, and following it would let one
 machine refuse all UUIDs for as long as it errs.
+
+If the source's commit times are ahead, one clock that is as far ahead is the only one that counts, and the cluster refuses new UUIDs until that time. A model tester showed that with a backup of 0.2.0
+(`reproductions/anomalies/one_fast_clock_sets_restore_floor.py`). A correct command beside servers that are all behind gives the same input, and there a lower floor commits keys twice.
+A refusal of both cases, which names the clocks, has not been tried.

@@ -35,9 +35,8 @@ impl<R: Read> JsonLinesReader<R> {
             }
             ImportError::at_line(self.line, message)
         })?;
-        self.is_export.get_or_insert_with(|| {
-            has_export_form(text) || parsed.sort_key.as_ref().is_empty() && has_sort_key_field(text)
-        });
+        let is_export = self.is_export.get_or_insert_with(|| has_export_form(text));
+        *is_export = *is_export || parsed.sort_key.as_ref().is_empty() && has_sort_key_field(text);
         put.clear();
         let mut builder = put.put((&*parsed.table, &parsed.key, &parsed.sort_key), &parsed.row.0);
         if let Some(ttl_ms) = parsed.ttl_ms {

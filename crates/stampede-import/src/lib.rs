@@ -58,7 +58,8 @@ pub trait RowReader {
     /// `None` at the end of the input.
     fn read_row(&mut self, put: &mut Transaction) -> Result<Option<u64>, ImportError>;
 
-    /// Returns whether the first row has the form that `stampede export` writes, or its empty `sort_key`.
+    /// Returns whether the first row has the form that `stampede export` writes, or any row so far states an empty
+    /// `sort_key`.
     fn is_export(&self) -> bool {
         false
     }

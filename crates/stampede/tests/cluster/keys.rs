@@ -226,6 +226,26 @@ async fn cluster_that_an_export_has_filled_aborts_no_key_until_its_source_is_ret
 }
 
 #[tokio::test]
+async fn reformatted_export_is_recognized_by_the_empty_sort_key_of_its_last_row() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let client = cluster.connect().await;
+    let path = directory.path().join("rows.jsonl").display().to_string();
+    let format_line = |key| {
+        let sort_key = if key == 199 { "" } else { "1001" };
+        format!(r#"{{"table": "t", "key": "{key}", "sort_key": "{sort_key}", "row": {{}}}}"#) + "\n"
+    };
+    std::fs::write(&path, String::from_iter((0..200).map(format_line))).unwrap();
+    backdate_file(&path);
+    // Any JSON Lines record a source in a cluster without rows.
+    run_on_cluster(&cluster, &["import", &path, "--keep-keys"]).await;
+    run_on_cluster(&cluster, &["import", &path]).await;
+
+    let status = get_status(&client, IdempotencyKey::generate_name(), Some(Instant::now())).await;
+    assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+    assert_eq!(run_on_cluster(&cluster, &["retire-source"]).await.trim(), "retired the source");
+}
+
+#[tokio::test]
 async fn error_of_a_function_closes_its_key_unless_it_is_transient() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;

@@ -11,7 +11,7 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, anyhow, bail};
@@ -208,10 +208,10 @@ async fn load_rows(
     let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
     let bar = create_progress_bar("importing", Some(source.length));
     let parser_bar = bar.clone();
-    let (is_export, modification_time) = (Arc::clone(&source.is_export), source.modification_time);
+    let is_export = source.is_export.get() == Some(&true);
+    let modification_time = source.modification_time;
     let is_json = source.schema.is_none();
-    let start_expiry =
-        || KeyExpiry::start(client, is_json, is_export.get() == Some(&true), modification_time);
+    let start_expiry = || KeyExpiry::start(client, is_json, is_export, modification_time);
     let parser = spawn_blocking(move || {
         let mut chunk = Transaction::new();
         let result = source.read_rows(&parser_bar, None, |put| {
@@ -302,8 +302,8 @@ struct RowSource {
     length: u64,
     /// `None` for a pipe.
     modification_time: Option<SystemTime>,
-    /// [`RowReader::is_export`], once a row has been read.
-    is_export: Arc<OnceLock<bool>>,
+    /// [`RowReader::is_export`], once all rows have been checked.
+    is_export: OnceLock<bool>,
     encoding: Option<&'static Encoding>,
     /// `None` for JSON Lines.
     schema: Option<CsvSchema>,
@@ -333,7 +333,7 @@ impl RowSource {
             length: file.metadata()?.len(),
             file,
             modification_time: metadata.and_then(|metadata| metadata.modified().ok()),
-            is_export: Arc::default(),
+            is_export: OnceLock::new(),
             encoding: arguments.encoding,
             schema: None,
         };
@@ -378,7 +378,6 @@ impl RowSource {
         };
         let mut put = Transaction::new();
         while let Some(line) = reader.read_row(&mut put).map_err(convert_error)? {
-            self.is_export.get_or_init(|| reader.is_export());
             if !consume(&put) {
                 break;
             }
@@ -386,6 +385,7 @@ impl RowSource {
                 counter.add_row(&operation, line).context(KEY_FILE_ERROR)?;
             }
         }
+        self.is_export.get_or_init(|| reader.is_export());
         key_counter.unwrap_or_default().count_keys().context(KEY_FILE_ERROR)
     }
 
