@@ -12,8 +12,8 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::wall_clock::{ClockErrors, MAX_COMMIT_CLOCK_LEAD, WallClockReading};
 
 use crate::{
-    AgreedClock, CoverageMarks, CutStatus, LifetimeClock, Pressure, RateSample, Resources,
-    Settings, SharedCuts, TransactionMetrics,
+    AgreedClock, CoverageMarks, CutStatus, LifetimeClock, MIN_CUT_PERIOD, Pressure, RateSample,
+    Resources, Settings, SharedCuts, TransactionMetrics,
 };
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
@@ -150,6 +150,13 @@ impl Turn {
     #[inline]
     pub fn issue_timestamp(&mut self) -> CommitTimestamp {
         self.commit_clock.raise_to(self.cuts.get_clock_floor());
+        // Commit times are truncated to microseconds. One above a possible cut must not show as below it (R32).
+        let latest_ns = self.commit_clock.get_latest().0;
+        let cut_offset_ns = latest_ns % MIN_CUT_PERIOD.as_nanos() as u64;
+        if cut_offset_ns < 1000 {
+            let cut_ns = latest_ns - cut_offset_ns;
+            self.commit_clock.raise_to(CommitTimestamp(cut_ns - cut_ns % 1000 + 999));
+        }
         self.commit_clock.issue_timestamp()
     }
 
