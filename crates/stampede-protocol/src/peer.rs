@@ -10,6 +10,7 @@ use crate::cut::CutNotice;
 use crate::frame::{Frame, FrameBody, FrameError, encode, read_trailing_field};
 use crate::id::{PartitionId, ServerId};
 use crate::image::{ImageMessage, ImageRequest};
+use crate::membership::Member;
 use crate::replication::ReplicationMessage;
 use crate::routing::Route;
 use crate::time::Timestamp;
@@ -52,6 +53,8 @@ pub enum PeerMessage<'a> {
     RaiseClock(ClockFloor),
     /// All workers of the sender issue only higher timestamps from now on.
     ClockRaised(ClockFloor),
+    /// A [`Self::Cut`] of this process for this server, which it does not reach. It needs cluster version 2.
+    RelayedCut(Member, ServerId, CutNotice),
     /// For the primary of the addressed data partition. It has its own encoding.
     #[serde(skip)]
     Commit(Relay, CommitMessage<'a>),

@@ -207,6 +207,12 @@ impl CutBarrier {
         !self.missed_counts.contains_key(&server)
     }
 
+    /// Iterates over the servers that were late for so many cuts in a row that they are not awaited.
+    pub fn iterate_excluded_servers(&self) -> impl Iterator<Item = ServerId> {
+        let excluded = self.missed_counts.iter().filter(|&(_, &count)| count >= MAX_MISSED_COUNT);
+        excluded.map(|(&server, _)| server)
+    }
+
     /// Records that a read has met a busy row, so that cuts run for a while.
     pub fn record_demand(&mut self, now: Timestamp) {
         self.own_demand_end = now + DEMAND_PERIOD_COUNT * self.get_cut_duration();

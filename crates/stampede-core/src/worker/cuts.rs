@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_base::{CutInput, MIN_CUT_PERIOD};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::cut::{CutNotice, CutStep};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
@@ -24,6 +25,8 @@ const TURNS_PER_NOTICE_DELAY: u32 = 4;
 const MAX_TURN_DURATION_US: f32 = 6000.0;
 /// The share of a long turn that is remembered after the next one.
 const TURN_DURATION_DECAY: f32 = 0.95;
+/// The number of peers that pass on a notice for an unreachable server. The link of one may have failed too.
+const RELAY_COUNT: usize = 2;
 
 /// One worker's share in the cuts of its server. Whichever worker first sees that a step is due takes it.
 #[derive(Default)]
@@ -117,6 +120,25 @@ impl CutDriver {
             barrier.advance(input, &mut self.notices);
             barrier.get_progress() != progress
         });
+        if !self.notices.is_empty() && view.cluster_version >= ClusterVersion::SECOND {
+            // A server that shares no partition with this worker is not monitored otherwise.
+            turn.cuts.update(|barrier| {
+                let excluded = barrier.iterate_excluded_servers();
+                for server in excluded.filter(|server| self.peers.contains(server)) {
+                    peers.probe_peer(server, turn.now);
+                }
+            });
+            // Without relays the ends of a failed link would choose different members, and no cut would be certified.
+            let relays = self.peers.iter().filter(|&&id| !peers.is_unreachable(id));
+            for &target in view.routing.servers.keys().filter(|&&id| peers.is_unreachable(id)) {
+                for &relay in relays.clone().take(RELAY_COUNT) {
+                    for &notice in &self.notices {
+                        let message = PeerMessage::RelayedCut(turn.member, target, notice);
+                        outbox.send_immediately(relay, &message);
+                    }
+                }
+            }
+        }
         for notice in self.notices.drain(..) {
             for &server in &self.peers {
                 let message = PeerMessage::Cut(notice);

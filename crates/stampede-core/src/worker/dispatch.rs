@@ -205,6 +205,16 @@ impl Worker {
             PeerMessage::Cut(notice) => {
                 self.cuts.advance_barrier(Some((sender, notice)), environment)
             }
+            PeerMessage::RelayedCut(creator, target, notice) => {
+                let Environment { turn, view, peers, outbox, .. } = environment;
+                if target == turn.member.server {
+                    peers.record_relayed_message(creator.server, turn.now, &turn.settings);
+                    self.cuts.advance_barrier(Some((creator, notice)), environment);
+                } else if view.routing.servers.contains_key(&target) && !peers.is_suspected(target)
+                {
+                    outbox.send_immediately(target, &message);
+                }
+            }
             PeerMessage::RaiseClock(floor) => {
                 environment.turn.cuts.raise_clock_floor(floor.timestamp);
                 let confirmation = PeerMessage::ClockRaised(floor);

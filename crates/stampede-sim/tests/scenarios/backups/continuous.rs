@@ -165,3 +165,62 @@ fn no_cut_has_a_commit_without_an_earlier_one_of_a_server_whose_clock_is_ahead()
         }
     }
 }
+
+#[test]
+fn cuts_stay_certified_beside_a_failed_link() {
+    for is_one_way in [false, true] {
+        let mut simulation = create_cluster(Options { partition_count: 2, ..Options::new(1, 6) });
+        let servers = simulation.list_servers();
+        simulation.move_copies(HOME, &servers[..3]);
+        simulation.move_copies(PARTICIPANT, &servers[3..]);
+        let [first, second] = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+        simulation.set_wall_clock_offset(first, 8000);
+        simulation.set_link_blocked(first, second, true);
+        simulation.set_link_blocked(second, first, !is_one_way);
+        let mut capture = start_capture(&mut simulation);
+        let end = simulation.get_time() + to_millis(3000);
+        while simulation.get_time() < end {
+            for (client_index, partition) in [(1, HOME), (2, PARTICIPANT)] {
+                simulation
+                    .execute(client_index, &create_deposit(&simulation, &[partition]))
+                    .unwrap();
+                capture.exchange_messages(&mut simulation);
+            }
+        }
+        let cut_count = capture.iterate_cuts().count();
+        assert!(cut_count >= 30, "is_one_way={is_one_way}: cut_count={cut_count}");
+        for cut in capture.iterate_cuts() {
+            assert!(
+                cut.timestamp.0.is_multiple_of(1 << 22),
+                "{:?} is no cut of the servers",
+                cut.timestamp
+            );
+            let [first_count, second_count] = get_balances(&capture.load_backup(cut.timestamp));
+            assert!(
+                (second_count..=second_count + 1).contains(&first_count),
+                "is_one_way={is_one_way}: a cut has {first_count} and {second_count} commits"
+            );
+        }
+    }
+}
+
+#[test]
+fn commit_after_a_cut_has_a_later_microsecond() {
+    let mut simulation = create_cluster(Options { partition_count: 2, ..Options::new(1, 6) });
+    let servers = simulation.list_servers();
+    simulation.move_copies(HOME, &servers[..3]);
+    simulation.move_copies(PARTICIPANT, &servers[3..]);
+    simulation.set_wall_clock_offset(simulation.find_primary(HOME).unwrap(), 8000);
+    let (mut capture, mut timestamps) = (start_capture(&mut simulation), Vec::new());
+    let end = simulation.get_time() + to_millis(1000);
+    while simulation.get_time() < end {
+        let deposit = create_deposit(&simulation, &[PARTICIPANT]);
+        timestamps.push(simulation.execute(1, &deposit).unwrap().timestamp);
+        capture.exchange_messages(&mut simulation);
+    }
+    assert!(capture.iterate_cuts().count() >= 15);
+    for cut in capture.iterate_cuts().map(|cut| cut.timestamp) {
+        let next = timestamps.iter().find(|&&timestamp| timestamp > cut);
+        assert!(next.is_none_or(|next| next.0 / 1000 * 1000 > cut.0), "{next:?} follows {cut:?}");
+    }
+}
