@@ -23,3 +23,6 @@ on busy rows can still need several attempts.
 
 **Rejected.** Ordering every commit would log an intent for each sold-out checkout, and cannot return a row that has pending additions. Testing before the commit alone
 fails for a principal that may insert but not read.
+
+**A regression.** A model tester of that fix found that an invalid read after `first_of` reran until its timeout: a probe in which no write failed counted as one with an outdated read.
+It now reports the read's error (`invalid_read_of_a_storefront_ends_its_first_attempt`).

@@ -422,6 +422,11 @@ impl InteractiveState {
             (Phase::Reading { reads, missing, .. }, result) => {
                 self.handle_fetch(&reads, &missing, result)
             }
+            // No write fails, so the error is that of an invalid read.
+            (Phase::Probing { probe, write_error }, result) if probe.has_passed(&result) => {
+                (self.fetch_count, self.has_unconfirmed_reads) = (1, false);
+                self.report_write_error(write_error)
+            }
             (Phase::Probing { probe, write_error }, result) => {
                 self.handle_probe(probe.find_error(result), write_error)
             }

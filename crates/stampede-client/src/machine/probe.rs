@@ -31,6 +31,14 @@ impl Probe {
         Self { transaction, prefix_count: prefix_count as u32, tested_count }
     }
 
+    /// Returns whether `result` shows that the checks hold and that no tested operation fails.
+    pub fn has_passed(&self, result: &Result<Commit, Failure>) -> bool {
+        result.as_ref().is_err_and(|Failure { error, .. }| {
+            error.code == ErrorCode::ConditionFailed
+                && error.operation_index == Some(self.prefix_count + self.tested_count)
+        })
+    }
+
     /// Returns the error of the first tested operation that fails while the checks hold, if one does.
     pub fn find_error(&self, result: Result<Commit, Failure>) -> Result<Option<Error>, Error> {
         let Err(Failure { error, .. }) = result else { return Ok(None) };

@@ -6,6 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use stampede_client::{Failure, TransactionOptions};
+use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::placeholder::Placeholder;
 use stampede_protocol::principal::{Action, Principal, PrincipalDefinition};
@@ -209,4 +210,20 @@ fn random_functions_of_a_storefront_end_with_their_first_failure() {
             shop.check_function(&function, rng.random(), &context);
         }
     }
+}
+
+#[test]
+fn invalid_read_of_a_storefront_ends_its_first_attempt() {
+    let mut shop = Shop::new(1);
+    let (mut writes, mut read) = (Transaction::new(), Transaction::new());
+    writes.insert(("orders", "new"), &Row::new()).set_label("duplicate");
+    writes.update_first_of("stock", "boots", ["east", "north"]).add("sold", 1).if_exists(true);
+    read.get(("stock", "boots", "east"));
+    let mut transaction = InteractiveTransaction::new(TransactionOptions::default());
+    transaction.write(&writes).unwrap();
+    let (transaction, event) = shop.run_step(transaction, Some(&read), false);
+    let InteractiveEvent::Read(Err(failure)) = event else { panic!("got {event:?}") };
+    assert_eq!(failure.error.code, ErrorCode::InvalidRequest);
+    let (_, event) = shop.run_step(transaction, None, true);
+    assert!(matches!(event, InteractiveEvent::Aborted), "{event:?}");
 }
