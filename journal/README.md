@@ -115,7 +115,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [untrusted-input](untrusted-input.md), [csv-types](csv-types.md) | Input is kept exactly, or refused by name |
 | [import-erased-fields](import-erased-fields.md) | A CSV import checks the stored rows, and then writes updates |
 | [width](width.md) | Every operation, timed through every interface |
-| [manual](manual.md) | User pages keep what changes a user's decision. Their details are here, for [transactions](details-transactions.md), [clients](details-clients.md), [the cluster](details-cluster.md) and [storage](details-storage.md), with the [changes within 0.1.0](changes-within-0.1.0.md) |
+| [manual](manual.md) | User pages keep what changes a user's decision. Their details are here, for [transactions](details-transactions.md), [clients](details-clients.md), [the cluster](details-cluster.md), [protocols](details-protocols.md), [testing](details-testing.md), [benchmarks](details-benchmarks.md) and [storage](details-storage.md), with the [changes within 0.1.0](changes-within-0.1.0.md) |
 
 ## Testing and measuring
 
@@ -241,8 +241,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [scenarios-that-fail-under-other-seeds](scenarios-that-fail-under-other-seeds.md), [sweep-of-all-scenarios](sweep-of-all-scenarios.md),
   [undecodable-request](undecodable-request.md), [unsafe-recipes](unsafe-recipes.md), [unseeded-order-ids](unseeded-order-ids.md)
 - **Fixed in 0.3.0:** [aborted-addition-kept-a-shown-version](aborted-addition-kept-a-shown-version.md),
-  [aborted-status-query-looked-retryable](aborted-status-query-looked-retryable.md), [agreed-time](agreed-time.md),
-  [alerts-missed-a-total-outage-and-a-second-gap](alerts-missed-a-total-outage-and-a-second-gap.md),
+  [aborted-status-query-looked-retryable](aborted-status-query-looked-retryable.md), [aborted-uuid-expired-early](aborted-uuid-expired-early.md),
+  [agreed-time](agreed-time.md), [alerts-missed-a-total-outage-and-a-second-gap](alerts-missed-a-total-outage-and-a-second-gap.md),
   [attempt-committed-without-a-write](attempt-committed-without-a-write.md), [backup-behind-a-slow-uplink](backup-behind-a-slow-uplink.md),
   [backup-lost-its-log-early](backup-lost-its-log-early.md), [backup-lost-output](backup-lost-output.md), [backup-needed-hard-links](backup-needed-hard-links.md),
   [backup-overlapping-chains](backup-overlapping-chains.md), [backup-position-ahead-of-changes](backup-position-ahead-of-changes.md),
@@ -250,36 +250,40 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [backup-unreadable-chain](backup-unreadable-chain.md), [call-waited-for-its-function](call-waited-for-its-function.md),
   [cancellation-discarded-the-doubt-of-a-call](cancellation-discarded-the-doubt-of-a-call.md), [cancelled-write-kept-retrying](cancelled-write-kept-retrying.md),
   [capture-behind-a-busy-partition](capture-behind-a-busy-partition.md), [capture-continued-a-rolled-back-log](capture-continued-a-rolled-back-log.md),
-  [capture-kept-old-credentials](capture-kept-old-credentials.md), [clock-step-and-backup-retention](clock-step-and-backup-retention.md),
-  [cluster-change-closed-a-key](cluster-change-closed-a-key.md), [csv-import-kept-an-expiry-time](csv-import-kept-an-expiry-time.md),
-  [cuts-at-misleading-timestamps](cuts-at-misleading-timestamps.md), [damage-that-looks-like-a-torn-write](damage-that-looks-like-a-torn-write.md),
-  [dashboard-after-revocation-and-fence](dashboard-after-revocation-and-fence.md), [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md),
-  [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md), [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md),
-  [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md), [details-benchmarks](details-benchmarks.md),
-  [details-protocols](details-protocols.md), [details-testing](details-testing.md), [draining-queue-caused-elections](draining-queue-caused-elections.md),
-  [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md), [edits-postponed-a-revocation](edits-postponed-a-revocation.md),
-  [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md), [expired-key-reported-as-cancelled](expired-key-reported-as-cancelled.md),
-  [explicit-type-hid-an-ambiguous-number](explicit-type-hid-an-ambiguous-number.md), [export-mixed-two-instants](export-mixed-two-instants.md),
-  [export-of-an-own-expiry-update](export-of-an-own-expiry-update.md), [exported-lifetime-above-the-limit](exported-lifetime-above-the-limit.md),
+  [capture-gave-up-on-a-restarting-copy](capture-gave-up-on-a-restarting-copy.md), [capture-kept-old-credentials](capture-kept-old-credentials.md),
+  [clock-step-and-backup-retention](clock-step-and-backup-retention.md), [cluster-change-closed-a-key](cluster-change-closed-a-key.md),
+  [commit-time-preceded-its-cut](commit-time-preceded-its-cut.md), [csv-import-kept-an-expiry-time](csv-import-kept-an-expiry-time.md),
+  [cuts-at-misleading-timestamps](cuts-at-misleading-timestamps.md), [damage-at-a-start-raised-no-alert](damage-at-a-start-raised-no-alert.md),
+  [damage-that-looks-like-a-torn-write](damage-that-looks-like-a-torn-write.md), [dashboard-after-revocation-and-fence](dashboard-after-revocation-and-fence.md),
+  [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md), [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md),
+  [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md), [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md),
+  [draining-queue-caused-elections](draining-queue-caused-elections.md), [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md),
+  [edits-postponed-a-revocation](edits-postponed-a-revocation.md), [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md), [exhausted-inodes](exhausted-inodes.md),
+  [expired-key-reported-as-cancelled](expired-key-reported-as-cancelled.md), [explicit-type-hid-an-ambiguous-number](explicit-type-hid-an-ambiguous-number.md),
+  [export-mixed-two-instants](export-mixed-two-instants.md), [export-of-an-own-expiry-update](export-of-an-own-expiry-update.md),
+  [exported-lifetime-above-the-limit](exported-lifetime-above-the-limit.md), [failed-link-prevented-cuts](failed-link-prevented-cuts.md),
   [failed-vote-returned-an-earlier-row](failed-vote-returned-an-earlier-row.md), [false-failure-after-a-choice](false-failure-after-a-choice.md),
   [fast-monotonic-clock-expired-holds](fast-monotonic-clock-expired-holds.md), [feed-index-of-a-whole-backlog](feed-index-of-a-whole-backlog.md),
   [feed-read-acknowledged-its-pipe](feed-read-acknowledged-its-pipe.md), [feed-undid-its-backlog-in-one-turn](feed-undid-its-backlog-in-one-turn.md),
   [final-checkpoint-missed-a-moving-partition](final-checkpoint-missed-a-moving-partition.md),
-  [floors-depended-on-the-end-of-a-command](floors-depended-on-the-end-of-a-command.md), [foreign-receipt-after-many-drops](foreign-receipt-after-many-drops.md),
-  [full-standby-never-caught-up](full-standby-never-caught-up.md), [go-deadline-counted-from-the-submission](go-deadline-counted-from-the-submission.md),
+  [floors-depended-on-the-end-of-a-command](floors-depended-on-the-end-of-a-command.md), [forced-unfence-hid-lost-commits](forced-unfence-hid-lost-commits.md),
+  [foreign-receipt-after-many-drops](foreign-receipt-after-many-drops.md), [full-standby-never-caught-up](full-standby-never-caught-up.md),
+  [gateway-reserve-refused-all-clients](gateway-reserve-refused-all-clients.md), [go-deadline-counted-from-the-submission](go-deadline-counted-from-the-submission.md),
   [graceful-stop-left-a-backup-gap](graceful-stop-left-a-backup-gap.md), [http-header-limit](http-header-limit.md),
   [idle-client-generated-expired-keys](idle-client-generated-expired-keys.md), [image-continued-across-a-promotion](image-continued-across-a-promotion.md),
   [import-expired-the-keys-of-a-day](import-expired-the-keys-of-a-day.md), [import-lost-holds](import-lost-holds.md),
   [import-reported-keys-of-its-source-as-aborted](import-reported-keys-of-its-source-as-aborted.md),
-  [interactive-failures-were-not-confirmed](interactive-failures-were-not-confirmed.md), [interrupted-command-printed-no-key](interrupted-command-printed-no-key.md),
-  [java-response-thread-died-without-heap](java-response-thread-died-without-heap.md), [java-responses-needed-the-executor](java-responses-needed-the-executor.md),
+  [interactive-failures-were-not-confirmed](interactive-failures-were-not-confirmed.md), [intermittent-sector-hid-a-switch](intermittent-sector-hid-a-switch.md),
+  [interrupted-command-printed-no-key](interrupted-command-printed-no-key.md), [java-response-thread-died-without-heap](java-response-thread-died-without-heap.md),
+  [java-responses-needed-the-executor](java-responses-needed-the-executor.md), [lagging-listing-ended-a-restore-early](lagging-listing-ended-a-restore-early.md),
   [large-http-reads-blocked-other-callers](large-http-reads-blocked-other-callers.md), [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md),
   [left-out-servers](left-out-servers.md), [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
   [lossy-recovery-repeated-changes](lossy-recovery-repeated-changes.md), [medium-error-prevented-a-start](medium-error-prevented-a-start.md),
-  [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md), [node-dropped-options-and-fields](node-dropped-options-and-fields.md),
-  [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md), [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md),
-  [oversized-row-broke-backups](oversized-row-broke-backups.md), [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md),
-  [partial-fence-shown-as-fenced](partial-fence-shown-as-fenced.md), [piped-import-refused-new-uuids](piped-import-refused-new-uuids.md),
+  [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md), [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md),
+  [node-dropped-options-and-fields](node-dropped-options-and-fields.md), [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md),
+  [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md), [oversized-row-broke-backups](oversized-row-broke-backups.md),
+  [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md), [partial-fence-shown-as-fenced](partial-fence-shown-as-fenced.md),
+  [past-clock-step-hid-a-lead](past-clock-step-hid-a-lead.md), [piped-import-refused-new-uuids](piped-import-refused-new-uuids.md),
   [placeholder-error-lacked-its-label](placeholder-error-lacked-its-label.md),
   [postgres-example-dropped-changes-after-a-move](postgres-example-dropped-changes-after-a-move.md),
   [postgres-example-stopped-at-a-loss](postgres-example-stopped-at-a-loss.md), [postgres-example-stopped-at-nan](postgres-example-stopped-at-nan.md),
@@ -287,19 +291,23 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [reader-of-one-table-received-others](reader-of-one-table-received-others.md),
   [reader-starved-writes-with-old-priorities](reader-starved-writes-with-old-priorities.md), [ready-beside-a-failed-disk-or-link](ready-beside-a-failed-disk-or-link.md),
   [recover-skipped-its-confirmation](recover-skipped-its-confirmation.md), [recovered-standby-never-followed](recovered-standby-never-followed.md),
+  [replaced-source-passed-for-current](replaced-source-passed-for-current.md), [replay-exceeded-the-memory-limit](replay-exceeded-the-memory-limit.md),
   [rerun-of-an-intent-differed](rerun-of-an-intent-differed.md), [resend-after-its-deadline-was-aborted](resend-after-its-deadline-was-aborted.md),
   [restore-failed-halfway](restore-failed-halfway.md), [restore-left-the-cluster-open](restore-left-the-cluster-open.md),
-  [restore-to-a-time-applied-later-entries](restore-to-a-time-applied-later-entries.md), [review-of-permissions](review-of-permissions.md),
+  [restore-to-a-time-applied-later-entries](restore-to-a-time-applied-later-entries.md),
+  [retirement-ignored-a-running-successor](retirement-ignored-a-running-successor.md), [review-of-permissions](review-of-permissions.md),
   [scripts-could-not-fail-ci](scripts-could-not-fail-ci.md), [shop-returned-the-payment-of-a-paid-order](shop-returned-the-payment-of-a-paid-order.md),
-  [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md), [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md),
+  [small-data-had-a-large-log](small-data-had-a-large-log.md), [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md),
+  [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md),
   [stopping-proxy-deleted-its-successors-socket](stopping-proxy-deleted-its-successors-socket.md),
   [stored-error-overflowed-the-stack](stored-error-overflowed-the-stack.md), [stray-quotes-merged-records](stray-quotes-merged-records.md),
   [subtotal-of-one-row-had-no-warning](subtotal-of-one-row-had-no-warning.md), [switchover-to-a-promoted-standby](switchover-to-a-promoted-standby.md),
   [tests-changed-in-0.3.0](tests-changed-in-0.3.0.md), [token-was-sent-without-tls](token-was-sent-without-tls.md),
   [transact-dropped-the-key-retention](transact-dropped-the-key-retention.md),
   [transaction-id-answered-for-another-request](transaction-id-answered-for-another-request.md), [transient-errors-closed-a-key](transient-errors-closed-a-key.md),
-  [two-cuts-shared-a-version](two-cuts-shared-a-version.md), [two-writable-clusters](two-writable-clusters.md),
-  [undo-guide-left-wrong-prices](undo-guide-left-wrong-prices.md), [unnamed-client-used-another-cluster](unnamed-client-used-another-cluster.md),
+  [truncated-response-failed-a-restore](truncated-response-failed-a-restore.md), [two-cuts-shared-a-version](two-cuts-shared-a-version.md),
+  [two-writable-clusters](two-writable-clusters.md), [undo-guide-left-wrong-prices](undo-guide-left-wrong-prices.md),
+  [unnamed-client-used-another-cluster](unnamed-client-used-another-cluster.md), [unwritable-image-block](unwritable-image-block.md),
   [upgrade-changed-an-aborted-answer](upgrade-changed-an-aborted-answer.md), [upgrade-suspended-a-feed](upgrade-suspended-a-feed.md),
   [workbook-was-reported-as-a-wrong-encoding](workbook-was-reported-as-a-wrong-encoding.md), [writer-rewrote-the-row-of-a-key](writer-rewrote-the-row-of-a-key.md)
 

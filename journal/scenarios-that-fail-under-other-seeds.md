@@ -79,3 +79,8 @@ The gap adds up to 400 ms before it, in which the client's request window for th
 **Slow retransmissions.** No failover can meet the bound in this model. A packet is lost three times in a row with a probability of 0.8%, and then it and all later packets of its connection wait
 for 200 + 400 + 800 = 1,400 ms. At 100 packets a second that happens every 1.25 s on each connection, and after the failure a shared partition has no quorum without one.
 Even without a failure, 2 of 10 seeds had a gap above one second. To the cluster, two servers have failed.
+
+## Two random seeds outside CI's range
+
+At dbd9c500, seeds 2713 and 203740 of 12,000 ended with "timeout waiting until every partition is healthy". Both draw image chunks of one byte and turns of 1 ms, so each image and each comparison takes 5 to 13 s,
+and the planner's moves were still advancing at the limit of 30 s. The limit is unchanged, and nothing was fixed.
