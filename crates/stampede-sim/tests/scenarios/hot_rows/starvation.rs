@@ -193,21 +193,23 @@ fn principal_that_only_reads_one_of_its_tables_does_not_starve_in_a_long_queue()
     for price_partition in [PARTICIPANT, HOME] {
         let mut simulation = create_cluster(Options::new(1, 3));
         simulation.set_client_principal(2, storefront);
-        let mut reads = create_account_reads(&simulation, &[HOME]);
-        reads.get(("prices", &simulation.find_key(price_partition)));
-        let (reads, writes) = ([reads], create_deposit(&simulation, &[HOME]));
+        let mut price_read = Transaction::new();
+        price_read.get(("prices", &simulation.find_key(price_partition)));
+        // With one call, the client would reserve only the contended row, and use no scheduler.
+        let reads = [price_read, create_account_reads(&simulation, &[HOME])];
+        let writes = create_deposit(&simulation, &[HOME]);
         let client_indexes = [1; 100].into_iter().chain([2; 5]);
         let mut loops = Vec::from_iter(
             client_indexes.map(|index| TransactionLoop::new(index, &reads, &writes)),
         );
-        // Each transaction holds the row for one step, so a wait takes about 2 s.
+        // Each transaction holds the row for three steps, so a wait takes about 2 s.
         for _ in 0..2 {
             loops.iter_mut().for_each(|transaction_loop| transaction_loop.commit_count = 0);
-            for _ in 0..300 {
+            for _ in 0..900 {
                 loops
                     .iter_mut()
                     .for_each(|transaction_loop| transaction_loop.take_step(&mut simulation));
-                simulation.run_for(to_millis(20));
+                simulation.run_for(to_millis(7));
             }
         }
         let counts = Vec::from_iter(loops.chunks(1).map(count_commits));
