@@ -37,6 +37,28 @@ These were not traced. After the fixes above, the first and the last passed at o
 | `goodput_of_contended_transactions_is_level_during_a_long_overload` | 3002, 3004; 1 of 9 after the fixes above | One seed fell from 8,734 commits a second to 3,422 in its seventh second, against a bound of 4,250 |
 | `interactive_goodput_returns_after_a_pause_of_all_servers` | 3013 | 794 checkouts a second instead of 800 |
 
+## The goodput above the capacity has a small margin
+
+`goodput_above_the_capacity_holds_when_rounds_are_slow` failed without an offset at bd788bad, with 1,147 commits a second, and passed again at 72245bfd. Offsets 0 to 15 there give 1,208 to 1,459, with a mean of 1,327 and a
+standard deviation of 80. So about one in 20 changes of timings fails it. **It is not fixed**, and the test is unchanged.
+
+No commit since 2b73da5a has lowered it. The example `stability`, with the same load and a migration, commits 1,317 a second there from the third second on, and 1,507 at 601caa20. Each is the mean of 16 seeds, which deviate by about 200.
+
+Locks are the limit: the workers are 65% idle, and refuse the excess in 96% of the ticks. [A short queue commits smaller groups](one-scheduler.md) than the long one with which the bound was set.
+The low periods coincide with expired reservations, which hold hot rows for a whole lease. Quarters of a second without an expiry commit 1,424 a second, and those with five or more 1,102. That is a correlation, and the next lead.
+
+| Attempt, none kept | Offsets | Mean | Lowest |
+|---|--:|--:|--:|
+| Unchanged | 16 | 1,327 | 1,208 |
+| A minimum window of 768, 1,024 or 2,048 `Prepare`s on a worker with idle time | 5 each | 1,302, 1,233, 1,280 | 1,059 |
+| Such a worker never halves its window | 5 | 1,250 | 1,066 |
+| Deferred tasks have a period of at least 256 ms | 5 | 1,382 | 1,339 |
+| The same with 512 ms | 10 | 1,371 | 1,115 |
+| The period may be 16 or 32 vote latencies instead of 8 | 10 each | 1,435, 1,423 | 1,186 |
+| 512 ms and 32 latencies | 10 | 1,434 | 1,284 |
+
+Longer periods gain up to 8%, but mostly keep the low runs, and [have slowed the recovery from a backlog](slow-rounds-collapse-baskets.md#the-backlog-drained-slowly) before.
+
 ## A candidate refused requests during its own election
 
 With the longer messages of commit timestamps, the first scenario failed at 16 of 40 offsets. The client's request window was the first guess, but 10 failed without any window.
