@@ -33,6 +33,14 @@ floors by a second.
 **Remains.** If most clocks are behind by less than the backup's age, nothing contradicts them but the command's clock. That looks exactly like one clock that is ahead, and following it would let one
 machine refuse all UUIDs for as long as it errs.
 
-If the source's commit times are ahead, one clock that is as far ahead is the only one that counts, and the cluster refuses new UUIDs until that time. A model tester showed that with a backup of 0.2.0
-(`reproductions/anomalies/one_fast_clock_sets_restore_floor.py`). A correct command beside servers that are all behind gives the same input, and there a lower floor commits keys twice.
-A refusal of both cases, which names the clocks, has not been tried.
+## One clock that is as far ahead as the source
+
+**Found by** a model tester of the captures, with a backup of 0.2.0 whose commit times were an hour ahead. One clock that was as far ahead was the only one that counted, so the restored cluster refused all new UUIDs for an hour.
+
+**Fix.** If that clock is a server's, and the command and another server contradict it, the command fails before it opens a partition. Ignoring the clock would be wrong when it is the only correct one, because a lower floor commits keys twice.
+The test is `one_server_clock_does_not_decide_against_all_others`.
+
+**Cost.** A restore, promotion or recovery then waits for an operator to correct the clocks.
+
+**Remains.** If the command itself runs on that machine, its clock still decides (`reproductions/anomalies/one_fast_clock_sets_restore_floor.py`). A correct command beside servers that are behind gives the same input, and
+must succeed so far. A refusal of both has not been tried.

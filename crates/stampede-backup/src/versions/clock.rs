@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use stampede_client::{Client, Target};
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 
 use crate::cluster::{inspect_replica, run_with_timeout};
@@ -40,7 +40,33 @@ pub(crate) async fn fetch_median_time(
     let now = runtime.read_clock();
     let times =
         samples.into_iter().map(|(unix_time, receive_time)| unix_time + (now - receive_time));
-    Ok(select_median_time(times.collect(), source_time))
+    let times = Vec::from_iter(times);
+    check_server_clock_lead(times[0], &times[1..], source_time)?;
+    Ok(select_median_time(times, source_time))
+}
+
+/// Fails if one of `server_times` would decide alone, because only it has reached `source_time`. If that clock is wrong,
+/// the floor would refuse all new UUIDs. If the others are, a lower floor would commit UUIDs twice.
+fn check_server_clock_lead(
+    own_time: Duration,
+    server_times: &[Duration],
+    source_time: Duration,
+) -> Result<(), Error> {
+    let (plausible_times, earlier_times): (Vec<Duration>, Vec<Duration>) =
+        server_times.iter().partition(|&&time| is_plausible_time(time, source_time));
+    let (&[time], Some(&earlier_time)) = (&plausible_times[..], earlier_times.iter().max()) else {
+        return Ok(());
+    };
+    let lead = time.saturating_sub(earlier_time.max(own_time));
+    if is_plausible_time(own_time, source_time) || lead <= MAX_COMMIT_TIME_LEAD {
+        return Ok(());
+    }
+    let message = format!(
+        "the wall clock of one server is {} s ahead of this machine and of the other servers, and only it has reached \
+         the last commit time of the data; correct the wrong clocks, and repeat the command",
+        lead.as_secs()
+    );
+    Err(Error::new(ErrorCode::InvalidRequest, message))
 }
 
 /// A clock before `source_time` is wrong, however many agree with it. If all are, `source_time` is wrong instead.
@@ -59,6 +85,27 @@ pub(crate) fn is_plausible_time(unix_time: Duration, commit_time: Duration) -> b
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_server_clock_does_not_decide_against_all_others() {
+        for (own_time, server_times, source_time, is_refused) in [
+            (100, &[100, 900, 100][..], 890, true),
+            (100, &[900, 100], 890, true),
+            (100, &[100, 900, 100], 90, false),
+            (100, &[100, 900, 100], 1000, false),
+            (900, &[100, 900, 100], 890, false),
+            (100, &[900, 900, 100], 890, false),
+            (100, &[100, 101, 100], 107, false),
+            (100, &[900], 890, false),
+        ] {
+            let result = check_server_clock_lead(
+                Duration::from_secs(own_time),
+                &Vec::from_iter(server_times.iter().copied().map(Duration::from_secs)),
+                Duration::from_secs(source_time),
+            );
+            assert_eq!(result.is_err(), is_refused, "{own_time}, {server_times:?}, {source_time}");
+        }
+    }
 
     #[test]
     fn clocks_before_the_source_do_not_count_unless_all_are() {
