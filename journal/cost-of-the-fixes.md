@@ -73,19 +73,20 @@ Short key retentions were not measured.
 ## The fixes since 0.2.0
 
 `scripts/measure_targets.py` ran these loads three times for each commit, alternately, on an otherwise idle virtual machine of 32 AMD EPYC threads.
-810f52ac uses the optimization profile of 0.2.0, which no longer matches the changed functions. That may explain a part of the difference.
+8a66ac05 uses the optimization profile of 0.2.0, which no longer matches the changed functions. That may explain a part of the difference.
 
-| Load | Figure | 6c2c1c53 | 810f52ac |
+| Load | Figure | 6c2c1c53 | 8a66ac05 |
 |---|---|---|---|
-| `short-sale=100000` | Checkout p99, ms | 4.6, 4.3, 4.5 | 5.4, 5.2, 5.8 |
-| | Read p99, ms | 8.7, 7.9, 8.1 | 12.4, 11.8, 12.8 |
-| | CPU per transaction, us | 57.8, 57.2, 57.2 | 58.2, 58.2, 58.0 |
-| `saturated-sale` | Commits a second, thousands | 424, 434, 443 | 400, 412, 435 |
-| `saturated-flash` (all six runs are void) | Commits a second, thousands | 746, 745, 743 | 721, 768, 860 |
-| `kill-production` | Failover gap, ms | 139, 86, 119 | 184, 100, 96 |
-| | Commits in flight settled, ms | 203, 212, 209 | 350, 172, 214 |
-| `migration` | Move, s | 2.9, 2.3, 2.1 | 2.6, 2.7, 2.8 |
-| | Cutover, ms | 7.5, 5.0, 2.2 | 4.0, 3.7, 3.3 |
-| | CPU per transaction, us | 98.0, 98.4, 96.1 | 101.7, 101.7, 101.6 |
+| `short-sale=100000` | Checkout p99, ms | 5.5, 4.7, 4.9 | 6.3, 4.9, 4.8 |
+| | Read p99, ms | 10.9, 9.0, 8.5 | 12.9, 12.5, 10.8 |
+| | CPU per transaction, us | 57.6, 56.8, 57.2 | 58.1, 57.9, 57.7 |
+| `saturated-sale` (the first run of 6c2c1c53 is void) | Commits a second, thousands | 395, 392, 389 | 437, 439, 448 |
+| `saturated-flash` (void, except the last two of 6c2c1c53) | Commits a second, thousands | 607, 702, 663 | 757, 614, 765 |
+| `kill-production` | Failover gap, ms | 102, 137, 140 | 140, 143, 267 |
+| | Commits in flight settled, ms | 182, 297, 407 | 284, 293, 456 |
+| `migration` | Move, s | 2.6, 2.5, 2.8 | 4.0, 3.7, 3.3 |
+| | Cutover, ms | 2.8, 3.5, 2.8 | 6.0, 21.3, 2.7 |
+| | CPU per transaction, us | 98.0, 94.4, 99.2 | 105.3, 107.5, 104.1 |
 
-The production sale's latencies rose in every run, and the cause was not traced. No request failed in `short-sale`, `kill-production` or `migration`.
+A move is slower because it [compares the copies](duplicates-outvoted-the-correct-copy.md). The rise of the read p99 and of the failover gap was not traced. Nor was the higher saturated rate:
+in an earlier series, 6c2c1c53 itself reached 424 to 443 thousand, and 810f52ac, which has the first half of the fixes, 400 to 435. No request failed in `short-sale`, `kill-production` or `migration`.
