@@ -25,3 +25,6 @@ and `isolated_or_paused_server_follows_a_slew` fail without the fix. `isolated_o
 
 One wrong clock is detected only beyond 10 ms plus the delay of the links. An isolated server adopts an error of 1 s after 1,000 s. The first partition on an idle worker waits for one round trip.
 A slew of over 10 ms between two pings (2% on an idle cluster) is handled as a series of steps, each of which is followed after two round trips.
+
+**A regression of this fix.** A model tester isolated a server while only its clock was slewed by 8%, and commit times then led by 2 s. Each turn had granted the tolerance anew. The drift now counts from the last
+agreement that a sample supported (`worker_without_samples_follows_no_fast_slew`).

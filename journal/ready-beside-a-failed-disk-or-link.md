@@ -9,6 +9,9 @@ The planner gives no verdict of full redundancy while a server suspects one with
 A disk that has hung for 500 ms fails its own server's probe, and sets `disk_failing`. No peer message changed.
 Another model tester saw 200 beside copies that differ without a majority. They fail the probe too, which `three_different_copies_are_reported_and_kept` shows.
 
+**A regression.** A model tester of the fix found every server unready for good, after one had returned from a pause that outlasted its repair. A worker kept reporting a suspicion whose watch had ended.
+Each report now reads the failure detector (`servers_are_ready_after_one_has_returned_from_a_pause_beyond_its_repair`).
+
 **Tests.** `no_server_is_ready_while_the_disk_of_a_primary_lacks_a_commit` and `no_server_is_ready_while_two_followers_cannot_reach_each_other` failed before the fix.
 
 **Cost.** Rollouts and optional moves wait while a primary's disk is behind. A fault is still unknown for the stall timeout and one report, and a disk's until something is written.

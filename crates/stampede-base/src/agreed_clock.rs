@@ -51,13 +51,19 @@ struct Agreement {
     median_us: i64,
     /// The offset that replaces the host's while that is far from `median_us`.
     fallback_us: i64,
-    /// When `median_us` was last known to be correct.
+    /// The last `median_us` that was known to be correct, and when that was.
+    verified_us: i64,
     updated_at: Timestamp,
 }
 
 impl Agreement {
     fn from_offset(offset_us: i64, now: Timestamp) -> Self {
-        Self { median_us: offset_us, fallback_us: offset_us, updated_at: now }
+        Self {
+            median_us: offset_us,
+            fallback_us: offset_us,
+            verified_us: offset_us,
+            updated_at: now,
+        }
     }
 }
 
@@ -110,17 +116,18 @@ impl AgreedClock {
     #[inline]
     pub fn follow_host_drift(&mut self, now: Timestamp, settings: &Settings) {
         if self.is_agreement_stale(now)
-            && let Some(Agreement { median_us, updated_at, .. }) = self.agreement
+            && let Some(agreement @ Agreement { verified_us, updated_at, .. }) = self.agreement
         {
             let max_drift_us =
                 (now.count_us_since(updated_at) / (1_000_000 / MAX_DRIFT_PPM)) as i64;
             let host_us = self.get_host_offset(now);
             let nearest_us = host_us.clamp(
-                median_us.saturating_sub(max_drift_us),
-                median_us.saturating_add(max_drift_us),
+                verified_us.saturating_sub(max_drift_us),
+                verified_us.saturating_add(max_drift_us),
             );
             if !is_far(host_us, nearest_us, settings) {
-                self.trust_host(now);
+                self.agreement =
+                    Some(Agreement { median_us: host_us, fallback_us: host_us, ..agreement });
             }
         }
     }
@@ -192,7 +199,8 @@ impl AgreedClock {
             Some(old) if !is_far(old.fallback_us, median_us, settings) => old.fallback_us,
             _ => median_us,
         };
-        self.agreement = Some(Agreement { median_us, fallback_us, updated_at: now });
+        self.agreement =
+            Some(Agreement { median_us, fallback_us, verified_us: median_us, updated_at: now });
         let was_reported = self.is_host_contradicted();
         self.contradiction_count =
             if is_contradicted { self.contradiction_count.saturating_add(1) } else { 0 };

@@ -129,3 +129,16 @@ fn late_pongs_contradict_no_clock() {
         assert_eq!(fixture.clock.measure_errors(fixture.now, settings), ClockErrors::default());
     }
 }
+
+#[test]
+fn worker_without_samples_follows_no_fast_slew() {
+    let mut fixture = Fixture::with_agreement();
+    fixture.advance_time(Duration::from_secs(5));
+    for _ in 0..1500 {
+        fixture.host_error_ms += 1;
+        fixture.advance_time(Duration::from_millis(10));
+        fixture.clock.follow_host_drift(fixture.now, &Settings::default());
+        // The tolerance applies twice, beside a drift of 20 ms in these 20 s.
+        assert!(fixture.measure_error_ms() <= 40, "at {:?}", fixture.now);
+    }
+}

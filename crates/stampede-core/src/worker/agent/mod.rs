@@ -253,6 +253,8 @@ impl Agent {
             return now;
         }
         let mut sample = self.meter.take_sample(context, pending.samples);
+        // The end of a watch removes a suspicion without a change of the peer.
+        self.handle_peer_change(context.environment);
         sample.report.suspected_servers.clone_from(&self.suspected_servers);
         let generation = context.environment.view.client_generation;
         let event = ReporterEvent::Load(pending.collection_number, Box::new(sample), generation);

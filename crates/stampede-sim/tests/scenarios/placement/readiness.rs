@@ -59,3 +59,20 @@ fn no_server_is_ready_while_two_followers_cannot_reach_each_other() {
     assert!(simulation.fetch_cluster_status().problems.is_empty());
     simulation.audit();
 }
+
+#[test]
+fn servers_are_ready_after_one_has_returned_from_a_pause_beyond_its_repair() {
+    let options = Options { partition_count: 2, worker_counts: vec![2; 4], ..Options::new(1, 4) };
+    let (mut simulation, members) = (create_cluster(options), [1, 2, 4].map(ServerId));
+    simulation.move_copies(PartitionId::SYSTEM, &SERVERS);
+    simulation.move_copies(PartitionId(0), &SERVERS);
+    simulation.move_copies(PartitionId(1), &members);
+    simulation.pause_server(ServerId(4));
+    simulation.run_for(Duration::from_secs(60));
+    simulation.resume_server(ServerId(4));
+    simulation.run_for(Duration::from_secs(20));
+    // The workers that suspected the server share no partition with it again.
+    simulation.move_copies(PartitionId(0), &members);
+    simulation.run_for(Duration::from_secs(3));
+    assert_eq!(count_ready_servers(&simulation), 3);
+}
