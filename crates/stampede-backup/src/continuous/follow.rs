@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use super::ages::ChainAges;
 use super::chain::{ChainOutput, ChainWriter};
+use super::head::find_lost_manifest;
 use super::location::{Chain, Location, Marker};
 use super::manifest::{ChainEnd, ChainSummary, read_chain_end, read_cluster_id};
 use super::verify::LISTING_INTERVAL;
@@ -134,13 +135,24 @@ impl Follower<'_> {
     /// Reads the chains, the newest first. Its writer starts before the others are read, because the servers
     /// keep their logs only until its lease ends.
     async fn resume_chains(&mut self) -> Result<(), BackupError> {
-        let chains = self.location.list_chains().await?;
+        let mut chains = self.location.list_chains().await?;
         self.cluster_id = read_cluster_id(&self.location, &chains).await?;
+        let lost_manifest = match find_lost_manifest(&self.location).await {
+            Err(error @ BackupError::Damaged(_)) => {
+                tracing::error!("cannot tell whether the newest objects are lost: {error}");
+                None
+            }
+            result => result?,
+        };
+        // A writer that reused the number of a lost chain would recreate the manifest that the head names.
+        chains.extend(
+            lost_manifest.as_ref().map(|lost| lost.0).filter(|chain| Some(chain) > chains.last()),
+        );
         self.chains.extend(chains.iter().map(|&chain| (chain, None)));
         let (location, last_chain) = (self.location.clone(), chains.last().copied());
         let reads = stream::iter(chains.into_iter().rev());
         let mut stored_chains = reads
-            .map(|chain| read_stored_chain(location.clone(), chain))
+            .map(|chain| read_stored_chain(location.clone(), chain, lost_manifest.as_ref()))
             .buffered(CHAIN_READ_CONCURRENCY);
         // The next complete chain is resumed unless it reaches `min_end`.
         let (mut min_end, mut new_chain) = (CommitTimestamp::MAX, self.get_next_chain());
@@ -357,17 +369,22 @@ impl Follower<'_> {
 async fn read_stored_chain(
     location: Location,
     chain: Chain,
+    lost_manifest: Option<&(Chain, BackupError)>,
 ) -> Result<(Chain, StoredChain), BackupError> {
     if location.has_marker(chain, Marker::Deleted).await? {
         return Ok((chain, StoredChain::Deleted));
     } else if location.has_marker(chain, Marker::Abandoned).await? {
         return Ok((chain, StoredChain::Damaged { is_reported: true }));
     }
+    let report_damage = |error: &BackupError| {
+        tracing::error!("{chain} cannot be continued: {error}");
+        Ok((chain, StoredChain::Damaged { is_reported: false }))
+    };
+    if let Some((_, error)) = lost_manifest.filter(|lost| lost.0 == chain) {
+        return report_damage(error);
+    }
     match read_chain_end(&location, chain).await {
-        Err(error @ BackupError::Damaged(_)) => {
-            tracing::error!("{chain} cannot be continued: {error}");
-            Ok((chain, StoredChain::Damaged { is_reported: false }))
-        }
+        Err(error @ BackupError::Damaged(_)) => report_damage(&error),
         end => Ok((chain, end?.map_or(StoredChain::Empty, StoredChain::Intact))),
     }
 }

@@ -17,14 +17,16 @@ use crate::BackupError;
 const HEAD_PATH: &str = "HEAD";
 const WRITE_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Keeps naming the last of the `manifest_count` durable manifests of `chain`, once `summary` has a cut.
+/// Keeps naming the last of the `manifest_count` durable manifests of `chain`, once `summary` has a new cut.
+/// Until then, the head may be the only evidence that a later chain is lost.
 pub(super) async fn update_head(
     location: &Location,
     chain: Chain,
     mut summary: watch::Receiver<ChainSummary>,
     manifest_count: watch::Receiver<u64>,
 ) -> Infallible {
-    summary.wait_for(|summary| summary.timestamps.is_some()).await.ok();
+    let stored_timestamps = summary.borrow().timestamps;
+    summary.wait_for(|summary| summary.timestamps != stored_timestamps).await.ok();
     loop {
         let sequence = manifest_count.borrow().saturating_sub(1);
         if let Err(error) = write_head(location, chain, sequence).await {
@@ -45,17 +47,25 @@ pub(super) async fn write_head(
 }
 
 /// Fails if the manifest that the head names is missing, and is not older than `last_chain`, which holds the
-/// last cut. Release 0.2.0 writes no head.
+/// last cut.
 pub(super) async fn check_head(location: &Location, last_chain: Chain) -> Result<(), BackupError> {
+    match find_lost_manifest(location).await? {
+        Some((chain, error)) if chain >= last_chain => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the chain that the head names and its damage, if the named manifest is missing. Release 0.2.0 writes no head.
+pub(super) async fn find_lost_manifest(
+    location: &Location,
+) -> Result<Option<(Chain, BackupError)>, BackupError> {
     if !location.has_object(&HEAD_PATH.into()).await? {
-        return Ok(());
+        return Ok(None);
     }
     let (content, _) = location.read_object(HEAD_PATH.into()).await?;
     let (number, sequence) =
         decode(&content).map_err(|_| create_damage_error(&HEAD_PATH.into(), "is malformed"))?;
     let path = Chain(number).locate_manifest(sequence);
-    if Chain(number) >= last_chain && !location.has_object(&path).await? {
-        return Err(create_damage_error(&path, "is missing, although the backup has stored it"));
-    }
-    Ok(())
+    let error = create_damage_error(&path, "is missing, although the backup has stored it");
+    Ok((!location.has_object(&path).await?).then_some((Chain(number), error)))
 }

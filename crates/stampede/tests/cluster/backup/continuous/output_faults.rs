@@ -194,7 +194,7 @@ async fn new_base_stores_no_cut_before_the_previous_chain_reaches_it_or_times_ou
 
 #[tokio::test]
 async fn loss_of_the_newest_manifests_with_their_changes_fails_a_restore() {
-    let (source, mut backup) = (TestCluster::start().await, ContinuousBackup::new());
+    let (mut source, mut backup) = (TestCluster::start().await, ContinuousBackup::new());
     backup.restart_command(&source, &[]).await;
     let base_time = backup.wait_for_base().await;
     let kept_counts = ["manifests", "changes"].map(|kind| (kind, backup.list_objects(kind).len()));
@@ -213,4 +213,29 @@ async fn loss_of_the_newest_manifests_with_their_changes_fails_a_restore() {
     let error = backup.read_backup(&["export"]).await.unwrap_err();
     assert!(error.contains("is missing, although the backup has stored it"), "{error}");
     assert_eq!(backup.read_backup(&["export", "--as-of", &base_time]).await, Ok(Vec::new()));
+
+    // Without a quorum, a start stores no cut that would replace the lost ones.
+    (1..3).for_each(|index| source.kill_server(index));
+    backup.restart_command(&source, &[]).await;
+    let has_started = async || backup.read_log().contains("copying base-00000002");
+    wait_until("a new base begins", has_started).await;
+    assert!(backup.read_log().contains("is missing, although the backup has stored it"));
+    assert_eq!(backup.read_backup(&["export"]).await, Err(error));
+}
+
+#[tokio::test]
+async fn start_after_the_loss_of_the_newest_chain_does_not_reuse_its_number() {
+    let (source, mut backup) = (TestCluster::start().await, ContinuousBackup::new());
+    source.connect().await.execute(&create_increment("boots")).await.unwrap();
+    backup.restart_command(&source, &[]).await;
+    let head_path = Path::new(&backup.location).join("HEAD");
+    wait_until("the head exists", async || head_path.exists()).await;
+    backup.kill_command().await;
+    fs::remove_dir_all(Path::new(&backup.location).join("base-00000001")).unwrap();
+    backup.restart_command(&source, &[]).await;
+    backup.wait_for_base().await;
+    let log = backup.read_log();
+    assert!(log.contains("base-00000001 cannot be continued"), "{log}");
+    assert!(log.contains("base-00000002 is complete"), "{log}");
+    assert_eq!(backup.read_backup(&["export"]).await.unwrap().len(), 1);
 }
