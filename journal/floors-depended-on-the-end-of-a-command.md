@@ -44,3 +44,4 @@ The test is `one_server_clock_does_not_decide_against_all_others`.
 
 **Remains.** If the command itself runs on that machine, its clock still decides (`reproductions/anomalies/one_fast_clock_sets_restore_floor.py`). A correct command beside servers that are behind gives the same input, and
 must succeed so far. A refusal of both has not been tried.
+A model tester showed the same for `recover` (`reproductions/anomalies/one_fast_clock_sets_recovery_floor.py`). On another machine it refuses, and succeeds when it is repeated with correct clocks.
