@@ -99,3 +99,15 @@ No seed, latency bound or invariant of the simulator changed. Renamed fields and
 | `restart_with_fast_clock_deletes_backup_history.py` | A harder fault: all clocks step. `--commit-time` serves only its setup, and a unit test keeps the case of one clock |
 | `future_uuid_commits_again_after_import.py` | Both imports still start before the keys' time, and the checks are unchanged |
 | Fourteen other mutations | Each makes the same fault in the changed code |
+
+## Later changes
+
+A model reviewer who wrote none of them read these changes, and ran only the last test.
+
+| Test | Verdict |
+|---|---|
+| `one_fast_clock_sets_restore_floor.py` | As strict: the fault and the verdict are the same. It repeats `restore` only after the refusal that names the clocks, and any other failure fails the script |
+| 735e8d2d | Stricter in all five tests. The imports repeat only their setup. `test_repeated_import_returns_a_hold_once` still does not assert that `SIGSTOP` preceded the import of the hold, so it can pass without that order |
+| 359c0739 | Stricter: the assertion is the same, and the transactions now reach the scheduler. The period and the time that each holds the row both grew by 5%. The case with one read call is gone |
+| Node's `overwrite_drafts`, in a4e2c687 | The same assertion on 200 rows, with a new kind of signal. A plain signal now gets 100 attempts at the race instead of 200 |
+| `reads_and_writes_of_each_principal_keep_their_own_client`, in 3fafca25 | It was looser: it empties the pool before each call, so a pool that replaced its client at every call would have passed. The reviewer added an assertion that two calls return the same client |

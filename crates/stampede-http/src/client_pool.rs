@@ -70,7 +70,8 @@ mod tests {
             let principal = Principal::intern_definition(definition).unwrap();
             // The pool creates only the client that it returns.
             pool.state.lock().unwrap().clients.fill(None);
-            pool.get_client(principal, can_write).unwrap();
+            let [first, second] = [(); 2].map(|()| pool.get_client(principal, can_write).unwrap());
+            assert!(std::ptr::eq(first.get_settings(), second.get_settings()));
             pool.state.lock().unwrap().clients.iter().position(Option::is_some).unwrap()
         };
         // The second feed stands for an edit of the permissions.
