@@ -11,8 +11,14 @@ committed again. The feeds were not suspended and their positions were below the
 finish an interrupted command. A repetition opens all partitions again while any is fenced, and otherwise only takes the last steps. `--force` does all this for an unclaimed fence too, because a source
 cannot know of a promotion that has not reached it.
 
-**Tests.** `forced_unfence_after_a_switchover_acts_like_a_restore` and `interrupted_forced_unfence_of_an_unclaimed_fence_is_finished_only_by_a_repetition`.
+A second model tester found two gaps in that fix. The command did nothing on a source without a fence, as after an unplanned promotion; now it fences and opens that too.
+And the standbys took the source's claim of its own fence for another cluster's: the following process exited, and `promote --source-stopped` refused. They now ignore a stored claim that names the source.
 
-**Cost.** The command takes a few seconds. Its continuous backup and its other standbys copy all partitions again.
+**Tests.** `forced_unfence_after_a_switchover_acts_like_a_restore` and `interrupted_forced_unfence_of_an_unclaimed_fence_is_finished_only_by_a_repetition`. For the gaps:
+`forced_unfence_of_a_source_without_a_fence_acts_like_a_restore`, `standby_is_promoted_after_its_source_is_lost_during_a_forced_unfence` and `standby_keeps_following_during_a_forced_unfence_of_its_source`.
+
+**Cost.** The command takes a few seconds. Its continuous backup and its other standbys copy all partitions again. A repetition of a completed command opens the partitions once more.
 
 **Remains.** Versions are ordered as after a restore of the fenced source (R38). They can be below those of a successor's own successor.
+If the log is ahead of the version clock and the fence is later than the successor's cut, they are also below the successor's (`reproductions/standby/late_fence_lowers_versions.py`).
+The source does not know that cut, and assuming a much earlier one would put later restores of its backups below the reopened log.

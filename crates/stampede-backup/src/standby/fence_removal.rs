@@ -17,19 +17,20 @@ use crate::cluster::{
 };
 use crate::versions::{DATA_LOSS_INTERVAL, RestoreSource, fetch_median_time};
 
-/// Unfences the cluster of `client`, whether or not the fence is claimed. The caller states that a successor may have
-/// committed, and is destroyed. A repetition completes an interrupted call. Returns whether anything has changed.
-pub async fn remove_claimed_fence(client: &Client) -> Result<bool, StandbyError> {
+/// Reopens the cluster of `client`, whether its fence is claimed, unclaimed or absent. The caller states that a
+/// successor may have committed, and is destroyed. A repetition completes an interrupted call.
+pub async fn remove_claimed_fence(client: &Client) -> Result<(), StandbyError> {
     let mut roles = ClusterRoles::fetch_roles(client).await?;
-    if roles.iterate_roles().any(|role| matches!(role, Role::Fenced(_))) {
+    let is_fenced = roles.iterate_roles().any(|role| matches!(role, Role::Fenced(_)));
+    let is_reopened =
+        roles.0.iter().any(|report| report.incomplete_opening == Some(OpeningCause::Restore));
+    // A source that an unplanned promotion has not reached has no fence.
+    if is_fenced || !is_reopened {
         roles = reopen_partitions(client, &roles).await?;
-    } else if !roles.0.iter().any(|report| report.incomplete_opening == Some(OpeningCause::Restore))
-    {
-        return Ok(false);
     }
     let partitions = Vec::from_iter((0..roles.0.len() as u16).map(PartitionId));
     finish_new_lineage(client, &partitions, Duration::ZERO).await?;
-    Ok(true)
+    Ok(())
 }
 
 /// A successor may have committed in every partition, so this also opens those that have missed the fence.

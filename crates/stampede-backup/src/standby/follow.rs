@@ -112,7 +112,8 @@ async fn run_session(
                 // The standby has stored the claim, and so refuses a promotion. A forced unfence may have ended it.
                 if batch.has_cut() && writer.find_other_successor(own_id).is_some() {
                     let roles = ClusterRoles::fetch_roles(&source_client).await?;
-                    check_successor(roles.0.iter(), own_id)?;
+                    let reports = roles.0.iter().filter(|role| role.successor != Some(cluster.id));
+                    check_successor(reports, own_id)?;
                 }
                 Ok::<_, StandbyError>(cut)
             };

@@ -206,6 +206,14 @@ impl ClusterRoles {
         self.0.iter().find_map(|report| report.successor)
     }
 
+    /// Returns a cluster other than `own_id` whose claim of the source's fence this standby has applied. The claim
+    /// of a forced unfence, which names the source itself, does not count.
+    fn find_other_source_successor(&self, own_id: ClusterId) -> Option<ClusterId> {
+        let source = self.find_source();
+        let mut claimants = self.0.iter().filter_map(|report| report.source_successor);
+        claimants.find(|&claimant| claimant != own_id && Some(claimant) != source)
+    }
+
     /// Returns whether any partition has stopped following for a promotion.
     pub fn has_promotion_begun(&self) -> bool {
         self.iterate_roles().any(has_promotion_begun)

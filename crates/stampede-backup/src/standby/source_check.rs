@@ -82,8 +82,7 @@ pub async fn check_source_for_promotion(
     let cut = roles.fetch_last_cut(standby).await?.ok_or(StandbyError::NoCut)?;
     let successor = standby.get_cluster_id().await?;
     // The standby knows of a claim even if the source has stopped since.
-    let mut claimants = roles.0.iter().filter_map(|report| report.source_successor);
-    if let Some(other) = claimants.find(|&claimant| claimant != successor) {
+    if let Some(other) = roles.find_other_source_successor(successor) {
         return Err(StandbyError::FenceClaimed(other));
     }
     let (inspection, is_advancing) =

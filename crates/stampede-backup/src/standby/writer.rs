@@ -156,7 +156,7 @@ impl StandbyWriter {
 
     /// Returns a cluster other than `own_id` whose claim of the source's fence the standby has applied.
     pub fn find_other_successor(&self, own_id: ClusterId) -> Option<ClusterId> {
-        self.roles.0.iter().filter_map(|report| report.source_successor).find(|&id| id != own_id)
+        self.roles.find_other_source_successor(own_id)
     }
 
     /// Makes `batch` durable, after whose events the capture is at `position`. Returns the cut at which the

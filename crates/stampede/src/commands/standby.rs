@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use stampede_backup::standby::{
-    ClusterRoles, check_source_for_promotion, follow_source, promote_standby, remove_claimed_fence,
-    set_fenced, switch_over,
+    ClusterRoles, StandbyError, check_source_for_promotion, follow_source, promote_standby,
+    remove_claimed_fence, set_fenced, switch_over,
 };
 use stampede_client::Client;
 use stampede_protocol::standby::{Promotion, Role};
@@ -23,6 +23,7 @@ use crate::cluster_arguments::{ClusterArguments, parse_entry};
 use crate::output::{print_json, print_line};
 use crate::source_arguments::{SourceCheckArguments, SourceCredentials};
 
+const STANDBY_TARGET_MESSAGE: &str = "the cluster is a standby; --cluster must name its source";
 const FENCE_REMOVAL_NOTE: &str = "note: the commits of the successor are lost; earlier keys without an outcome \
     are expired, and feeds are suspended";
 
@@ -61,8 +62,8 @@ enum Action {
     Fence(SingleClusterArguments),
     /// Lets a fenced source serve again, unless a promotion has claimed the fence.
     Unfence {
-        /// Give up the commits of a successor, as a restore would: earlier keys expire, and feeds are suspended. If the
-        /// successor still exists, both clusters accept writes
+        /// Give up the commits of a successor, as a restore would: earlier keys expire, and feeds are suspended, even
+        /// without a fence. If the successor still exists, both clusters accept writes
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -122,9 +123,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some(Action::Unfence { force, arguments }) => {
             if force {
                 let result = remove_claimed_fence(&arguments.cluster.connect().await?).await;
-                if result.context("cannot remove the fence; repeat the command")? {
-                    _ = writeln!(io::stderr(), "{FENCE_REMOVAL_NOTE}");
-                }
+                ensure!(
+                    !matches!(result, Err(StandbyError::SourceIsStandby)),
+                    STANDBY_TARGET_MESSAGE
+                );
+                result.context("cannot remove the fence; repeat the command")?;
+                _ = writeln!(io::stderr(), "{FENCE_REMOVAL_NOTE}");
             }
             change_fence(&arguments, false).await
         }
@@ -231,10 +235,7 @@ fn print_promotion(promotion: Promotion, is_json: bool) -> anyhow::Result<()> {
 
 async fn change_fence(arguments: &SingleClusterArguments, is_fenced: bool) -> anyhow::Result<()> {
     let fence = set_fenced(&arguments.cluster.connect().await?, is_fenced).await?;
-    ensure!(
-        fence.is_some() == is_fenced,
-        "the cluster is a standby; --cluster must name its source"
-    );
+    ensure!(fence.is_some() == is_fenced, STANDBY_TARGET_MESSAGE);
     if arguments.json {
         return print_json(&json!({ "is_fenced": is_fenced }));
     }

@@ -123,3 +123,17 @@ async fn claimed_source_refuses_exports_and_ends_the_following_of_another_standb
     let promote = ["standby", "promote", "--source-stopped", "--cluster", &other_addresses];
     assert_command_fails(&promote, "has claimed").await;
 }
+
+#[tokio::test]
+async fn standby_keeps_following_during_a_forced_unfence_of_its_source() {
+    let (source, standby) = tokio::join!(TestCluster::start(), TestCluster::start());
+    let _follower =
+        spawn_follower(&source.get_addresses().join(","), &standby.get_addresses().join(","));
+    replicate_increments(&source, &standby).await;
+    run_standby_command(&source, &["fence"]).await;
+    run_standby_command(&source, &["unfence", "--force"]).await;
+    replicate_increments(&source, &standby).await;
+    drop(source);
+    run_standby_command(&standby, &["promote", "--source-stopped"]).await;
+    assert_eq!(read_counter(&standby.connect().await, KEYS[0]).await, Ok(2));
+}

@@ -171,7 +171,7 @@ fn create_pair_with_feed() -> ClusterPair {
     pair
 }
 
-fn start_forced_unfence(simulation: &mut Simulation) -> CallTicket<Result<bool, StandbyError>> {
+fn start_forced_unfence(simulation: &mut Simulation) -> CallTicket<Result<(), StandbyError>> {
     simulation.restart_client(FENCE_CLIENT_INDEX, 0);
     simulation
         .start_client_call(FENCE_CLIENT_INDEX, async |client| remove_claimed_fence(&client).await)
@@ -179,7 +179,7 @@ fn start_forced_unfence(simulation: &mut Simulation) -> CallTicket<Result<bool, 
 
 fn run_forced_unfence(simulation: &mut Simulation) {
     let ticket = start_forced_unfence(simulation);
-    assert!(simulation.wait_for_client_call(ticket).unwrap());
+    simulation.wait_for_client_call(ticket).unwrap();
 }
 
 #[test]
@@ -187,6 +187,31 @@ fn forced_unfence_after_a_switchover_acts_like_a_restore() {
     let mut pair = create_pair_with_feed();
     pair.switch_over().unwrap();
     assert_unfence_reveals_loss(pair, run_forced_unfence);
+}
+
+#[test]
+fn forced_unfence_of_a_source_without_a_fence_acts_like_a_restore() {
+    let mut pair = create_pair_with_feed();
+    pair.promote_standby();
+    assert_unfence_reveals_loss(pair, run_forced_unfence);
+}
+
+#[test]
+fn standby_is_promoted_after_its_source_is_lost_during_a_forced_unfence() {
+    let mut pair = ClusterPair::new();
+    pair.replicate_transfer();
+    change_fence(&mut pair.source, true).unwrap();
+    intercept(&mut pair.source, Verdict::Drop, |message| {
+        matches!(get_standby_request(message), Some(StandbyRequest::RemoveFence { .. }))
+    });
+    start_forced_unfence(&mut pair.source);
+    pair.run_for(1000);
+    assert!(fetch_roles(&mut pair.standby).0.iter().all(|role| role.source_successor.is_some()));
+    // The running source can still open its partitions.
+    assert_claimed(pair.promote_with_statement(true, true));
+    pair.source.list_servers().into_iter().for_each(|server| pair.source.kill_server(server));
+    assert!(matches!(pair.promote_with_check(true), Err(StandbyError::SourceSilent)));
+    pair.promote_with_statement(true, true).unwrap();
 }
 
 #[test]
