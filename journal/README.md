@@ -246,8 +246,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [attempt-committed-without-a-write](attempt-committed-without-a-write.md), [backup-behind-a-slow-uplink](backup-behind-a-slow-uplink.md),
   [backup-lost-its-log-early](backup-lost-its-log-early.md), [backup-lost-output](backup-lost-output.md), [backup-needed-hard-links](backup-needed-hard-links.md),
   [backup-overlapping-chains](backup-overlapping-chains.md), [backup-position-ahead-of-changes](backup-position-ahead-of-changes.md),
-  [backup-restart-listed-all-manifests](backup-restart-listed-all-manifests.md), [backup-two-writers](backup-two-writers.md),
-  [backup-unreadable-chain](backup-unreadable-chain.md), [call-waited-for-its-function](call-waited-for-its-function.md),
+  [backup-restart-hid-lost-objects](backup-restart-hid-lost-objects.md), [backup-restart-listed-all-manifests](backup-restart-listed-all-manifests.md),
+  [backup-two-writers](backup-two-writers.md), [backup-unreadable-chain](backup-unreadable-chain.md), [call-waited-for-its-function](call-waited-for-its-function.md),
   [cancellation-discarded-the-doubt-of-a-call](cancellation-discarded-the-doubt-of-a-call.md), [cancelled-write-kept-retrying](cancelled-write-kept-retrying.md),
   [capture-behind-a-busy-partition](capture-behind-a-busy-partition.md), [capture-continued-a-rolled-back-log](capture-continued-a-rolled-back-log.md),
   [capture-gave-up-on-a-restarting-copy](capture-gave-up-on-a-restarting-copy.md), [capture-kept-old-credentials](capture-kept-old-credentials.md),
