@@ -19,8 +19,9 @@ pub(crate) struct ClientPool {
 
 struct PoolState {
     clients: Vec<Option<Client>>,
-    /// The names of the principals that have written, and of those that have read, each with its index in `clients`
-    /// modulo their number. It never changes, because a client settles its unknown writes before later ones.
+    /// The names of the principals that have written, and of those that have read, each with its index in `clients`.
+    /// That of a reader applies modulo `max_count`. That of a writer never changes, because a client settles its
+    /// unknown writes before later ones.
     indexes: [BTreeMap<String, usize>; 2],
 }
 
@@ -31,18 +32,23 @@ impl ClientPool {
         Self { options, max_count, state: Mutex::new(state) }
     }
 
-    /// Returns the client for the writes of `principal`, or else for its reads. Drops the clients beyond `max_count`.
+    /// Returns the client for the writes of `principal`, or else for its reads. Drops the reading clients
+    /// beyond `max_count`.
     pub fn get_client(&self, principal: Principal, can_write: bool) -> Result<Client, Error> {
         let PoolState { clients, indexes } =
             &mut *self.state.lock().expect("a panic aborts the process");
-        clients.resize(self.max_count.load(Ordering::Relaxed), None);
+        let max_count = self.max_count.load(Ordering::Relaxed);
+        clients.iter_mut().skip(max_count | 1).step_by(2).for_each(|client| *client = None);
         let kind_index = usize::from(!can_write);
         let indexes = &mut indexes[kind_index];
         let index = indexes.get(&principal.name).copied().unwrap_or_else(|| {
             let index = 2 * indexes.len() + kind_index;
+            let index = if can_write { index % max_count } else { index };
             indexes.insert(principal.name.clone(), index);
             index
-        }) % clients.len();
+        });
+        let index = if can_write { index } else { index % max_count };
+        clients.resize(clients.len().max(index + 1), None);
         if let Some(client) = &clients[index] {
             return Ok(client.clone());
         }
@@ -79,8 +85,15 @@ mod tests {
             assert_eq!(["a", "b", "c"].map(|name| get_index(name, false, feed)), [1, 3, 1]);
             assert_eq!(["c", "a", "b"].map(|name| get_index(name, true, feed)), [0, 2, 0]);
         }
+        assert_eq!(get_index("b", false, "first"), 3);
         max_count.store(2, Ordering::Relaxed);
+        pool.get_client(Principal::ADMIN, false).unwrap();
+        assert!(pool.state.lock().unwrap().clients[3].is_none());
         assert_eq!([false, true].map(|can_write| get_index("b", can_write, "first")), [1, 0]);
-        assert_eq!(pool.state.lock().unwrap().clients.len(), 2);
+        // A principal's unknown writes stay with its client, whatever `max_count` becomes.
+        for count in [2, 8] {
+            max_count.store(count, Ordering::Relaxed);
+            assert_eq!(["c", "a", "b"].map(|name| get_index(name, true, "first")), [0, 2, 0]);
+        }
     }
 }
