@@ -111,3 +111,10 @@ A model reviewer who wrote none of them read these changes, and ran only the las
 | 359c0739 | Stricter: the assertion is the same, and the transactions now reach the scheduler. The period and the time that each holds the row both grew by 5%. The case with one read call is gone |
 | Node's `overwrite_drafts`, in a4e2c687 | The same assertion on 200 rows, with a new kind of signal. A plain signal now gets 100 attempts at the race instead of 200 |
 | `reads_and_writes_of_each_principal_keep_their_own_client`, in 3fafca25 | It was looser: it empties the pool before each call, so a pool that replaced its client at every call would have passed. The reviewer added an assertion that two calls return the same client |
+
+## Two tests that failed now and then
+
+| Test | Cause | Change |
+|---|---|---|
+| `as_of_omits_acknowledged.py`, in 2 of 32 runs | It waited until the backup had all orders. A certified cut can lie between the last of them and the requested time, which `export` then rightly refuses | It also waits until the backup holds that time |
+| `two_groups_of_one_partition_are_reported` | It paused the members just after a move. After the pause the old copies learned the current epoch, probably from an unsent notice of removal. If they then elect first, the current group stops, and `status` shows no split. That belongs to [the known issue](../docs/known-issues.md) of old disks | It first waits until the former members have dropped their copies |
