@@ -24,6 +24,9 @@ The mark now ends only once the primary's messages have spanned a further failur
 That turn could also apply writes with the present time, which passed for commits since the recovery, and stopped the partition in 6 of that tester's 22 runs. A primary that resigns after a pause now reports
 no timestamp after the pause's start (`write_that_a_resumed_primary_cannot_commit_is_no_conflict`).
 
+Three members that were all paused also waited 400 ms, because a candidate withholds its own grant for that long. A second group on old disks could displace them meanwhile, which made
+`two_groups_of_one_partition_are_reported` fail now and then. The grants of all other servers now suffice.
+
 ## What remains
 
 Two members that are cut off but keep running, or three that start again, still serve the old rows. Let the other servers fail in one run, and recover the partition in another. Those members have the same disks,

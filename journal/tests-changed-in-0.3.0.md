@@ -116,5 +116,5 @@ A model reviewer who wrote none of them read these changes, and ran only the las
 
 | Test | Cause | Change |
 |---|---|---|
-| `as_of_omits_acknowledged.py`, in 2 of 32 runs | It waited until the backup had all orders. A certified cut can lie between the last of them and the requested time, which `export` then rightly refuses | It also waits until the backup holds that time |
-| `two_groups_of_one_partition_are_reported` | It paused the members just after a move. After the pause the old copies learned the current epoch, probably from an unsent notice of removal. If they then elect first, the current group stops, and `status` shows no split. That belongs to [the known issue](../docs/known-issues.md) of old disks | It first waits until the former members have dropped their copies |
+| `as_of_omits_acknowledged.py`, in 2 of 32 runs | It waited until the backup had all orders. A certified cut can lie between the last of them and the requested time, which `export` then rightly refuses | It repeats only that refusal, and checks the first other result, as a model reviewer asked |
+| `two_groups_of_one_partition_are_reported`, in about a quarter of the runs | [A regression of the system](left-out-servers.md). A first guess was that the test paused its servers too soon after a move, but waiting changed nothing | None |

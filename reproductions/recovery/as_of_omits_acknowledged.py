@@ -33,13 +33,15 @@ def main():
 
     def export_keys(*arguments, check):
         command = [BINARY, "export", "--input", backup_directory, "--table", "orders", *arguments]
-        output = subprocess.run(command, capture_output=True, check=check, timeout=TIMEOUT_S).stdout
-        return {line["key"] for line in map(json.loads, output.splitlines()) if "key" in line}
-
-    def has_time(time_text):
-        command = [BINARY, "export", "--input", backup_directory, "--as-of", time_text]
+        deadline = time.monotonic() + TIMEOUT_S
         result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_S)
-        return b"the backup lacks the time" not in result.stderr
+        # The last stored cut can lie between the last commit and the requested time.
+        while b"the backup lacks the time" in result.stderr and time.monotonic() < deadline:
+            result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_S)
+        if check:
+            result.check_returncode()
+        lines = map(json.loads, result.stdout.splitlines())
+        return {line["key"] for line in lines if "key" in line}
 
     def write_orders():
         """Returns a time after the last acknowledgement, once the backup has all orders."""
@@ -66,12 +68,7 @@ def main():
             cluster.stop_servers()
             cluster.start_servers()
             cluster.wait_until_ready(path="/healthz")
-        end_time = write_orders()
-        # The last stored cut can lie between the last commit and end_time.
-        assert wait_until(lambda: has_time(end_time), TIMEOUT_S), (
-            f"the backup did not reach {end_time} within {TIMEOUT_S} s"
-        )
-        exported_keys = export_keys("--as-of", end_time, check=True)
+        exported_keys = export_keys("--as-of", write_orders(), check=True)
         missing_counts.append(len(acknowledged_keys - exported_keys))
     return any(missing_counts), f"acknowledged orders that each export lacks: {missing_counts}"
 

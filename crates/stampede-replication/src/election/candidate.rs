@@ -53,6 +53,8 @@ pub struct Candidate {
     pub has_yielded: bool,
     /// Whether a grant has come from a process that cannot have missed a recovery in a pause (R19).
     pub has_unpaused_voter: bool,
+    /// Whether every other server of the configuration has granted it. Its own grant may be withheld (R19).
+    pub has_all_other_grants: bool,
 }
 
 impl Candidate {
@@ -72,6 +74,7 @@ impl Candidate {
             overdue_election: None,
             has_yielded: false,
             has_unpaused_voter: false,
+            has_all_other_grants: false,
         }
     }
 
@@ -132,6 +135,10 @@ impl Candidate {
             if vote.is_granted && vote.last <= self.last {
                 self.grants.push((voter, vote.is_no_state));
                 self.has_unpaused_voter |= !vote.may_be_left_out;
+                self.has_all_other_grants = self.configuration.iterate_servers().all(|server| {
+                    server == vote.candidate.server
+                        || self.grants.iter().any(|(voter, _)| voter.server == server)
+                });
             }
         }
         is_relevant
@@ -170,8 +177,7 @@ impl Candidate {
     /// Returns the kind of election that the grants of a pre-vote would win, if any.
     pub fn find_winnable_kind(&self) -> Option<ElectionKind> {
         // If only paused members answer, an operator may have recovered the partition from a silent one.
-        let is_complete = self.grants.len() == self.configuration.iterate_servers().count();
-        if self.has_member_quorum() && (self.has_unpaused_voter || is_complete) {
+        if self.has_member_quorum() && (self.has_unpaused_voter || self.has_all_other_grants) {
             return Some(ElectionKind::Ordinary);
         }
         let voters = self.grants.iter().map(|(voter, _)| *voter);

@@ -116,13 +116,6 @@ async fn two_groups_of_one_partition_are_reported() {
     cluster.restart_all_and_wait().await;
     move_copies(&client, PartitionId(0), &ids[3..]).await;
     cluster.wait_until_ready(TEST_TIMEOUT).await.unwrap();
-    // A notice of removal that is still unsent would tell the old copies the current epoch.
-    for index in 0..3 {
-        wait_until("the former member has no copy", async || {
-            cluster.read_metric(index, "replicas").await == 0.0
-        })
-        .await;
-    }
 
     // The former members start from their old directories while no member answers.
     (3..6).for_each(|index| cluster.pause_server(index));
