@@ -65,7 +65,7 @@ spec:
             requests: {cpu: "4", memory: 16Gi}
             limits: {cpu: "4", memory: 16Gi}
           startupProbe:
-            httpGet: {path: /readyz, port: 7480, scheme: HTTPS}
+            httpGet: {path: /startupz, port: 7480, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 1000000

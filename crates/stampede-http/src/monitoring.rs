@@ -28,6 +28,8 @@ pub trait Monitor: Send + Sync {
     fn is_stopping(&self) -> bool;
     /// Succeeds if any one server of the cluster may be stopped.
     fn check_readiness(&self) -> MonitorFuture<'_, Result<(), String>>;
+    /// Like [`Self::check_readiness`], but after a lost quorum it does not wait for a missing server.
+    fn check_startup(&self) -> MonitorFuture<'_, Result<(), String>>;
 }
 
 /// Probe whether the process runs
@@ -64,6 +66,23 @@ pub(crate) async fn check_serving(State(gateway): State<Arc<Gateway>>) -> impl I
 )]
 pub(crate) async fn check_readiness(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
     create_probe_response("ready", gateway.monitor.check_readiness().await)
+}
+
+/// Probe whether the start of this server is complete
+#[utoipa::path(
+    get,
+    path = "/startupz",
+    responses(
+        (
+            status = 200,
+            body = String,
+            description = "The server is ready, or serves after a lost quorum beside a missing server",
+        ),
+        (status = 503, body = String, description = "The reason why the start is incomplete"),
+    ),
+)]
+pub(crate) async fn check_startup(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
+    create_probe_response("started", gateway.monitor.check_startup().await)
 }
 
 fn create_probe_response(state_name: &str, result: Result<(), String>) -> (StatusCode, String) {

@@ -111,6 +111,7 @@ fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(monitoring::check_health))
         .routes(routes!(monitoring::check_serving))
         .routes(routes!(monitoring::check_readiness))
+        .routes(routes!(monitoring::check_startup))
         .split_for_parts();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", scheme);

@@ -287,6 +287,9 @@ impl Consensus {
         if is_granted && !is_pre_vote {
             // The replica learns of the sync by receiving its own vote, on whichever worker it then is.
             self.timer.is_vote_unsynced = true;
+            if matches!(request.kind, ElectionKind::Restart(_)) {
+                context.record_mark(Mark::RestartVoteGranted);
+            }
             if candidate.server != context.turn.member.server {
                 copy.records.send_after_sync(context.turn.member.server, &message, context);
             }

@@ -28,6 +28,7 @@ stampede_base::define_marks! {
     ReplicaOfLowerLineageFenced = "replica of a lower lineage fenced",
     ReplicaRemoved = "replica removed",
     RestartElectionWon = "restart election won",
+    RestartVoteGranted = "restart vote granted",
     UncommittedWriteUndone = "uncommitted write undone",
     VoteOvertookHandover = "vote overtook the handover",
 }

@@ -90,6 +90,24 @@ impl Monitor for ServerMonitor {
     fn check_readiness(&self) -> MonitorFuture<'_, Result<(), String>> {
         Box::pin(self.run_check(check_readiness))
     }
+
+    fn check_startup(&self) -> MonitorFuture<'_, Result<(), String>> {
+        Box::pin(self.run_check(check_startup))
+    }
+}
+
+/// A rolling restart never costs a partition its quorum. A server that has helped to restore one is therefore
+/// part of no rollout that should wait for a missing server.
+fn check_startup(state: &ServerState) -> Result<(), NotReady> {
+    let has_restored_quorum = (state.workers.iter())
+        .any(|worker| worker.lock_status().core.events.contains_key("restart vote granted"));
+    if !has_restored_quorum {
+        return check_readiness(state);
+    }
+    check_workers(state, |status| match status.readiness {
+        Some(Err(NotReady::MissingServer(_))) => Some(Ok(())),
+        readiness => readiness,
+    })
 }
 
 fn check_readiness(state: &ServerState) -> Result<(), NotReady> {

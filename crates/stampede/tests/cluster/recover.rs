@@ -72,6 +72,11 @@ async fn trusting_two_disks_loses_nothing_and_the_third_server_rejoins() {
     run_on_cluster(&cluster, &["recover", "--trust-disks", "--yes"]).await;
     let client = cluster.connect().await;
     increment_counters(&client).await;
+    for index in 1..3 {
+        let has_started = async || cluster.fetch_path(index, "/startupz").await.unwrap().0 == 200;
+        wait_until("the startup probe passes", has_started).await;
+        assert_eq!(cluster.fetch_path(index, "/readyz").await.unwrap().0, 503);
+    }
 
     // No outcome is lost, so an id and a key from before the recovery have a definite status.
     let id_query = StatusQuery::Id(prepared.get_id());

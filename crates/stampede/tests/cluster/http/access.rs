@@ -36,7 +36,7 @@ async fn each_token_allows_its_level_only() {
             anonymous.send(&method, &path.replace("{partition}", "0"), String::new()).await;
         assert_eq!(
             status == 401,
-            !["/healthz", "/servingz", "/readyz"].contains(&&**path),
+            !["/healthz", "/servingz", "/readyz", "/startupz"].contains(&&**path),
             "{path}"
         );
     }

@@ -54,6 +54,22 @@ async fn servers_keep_serving_but_are_not_ready_while_another_is_down() {
 }
 
 #[tokio::test]
+async fn startup_probe_holds_back_a_rollout_while_another_server_is_down() {
+    let mut cluster = start_cluster(3).await;
+    cluster.kill_server(0);
+    cluster.restart_server(0).unwrap();
+    cluster.wait_until_ready(TEST_TIMEOUT).await.unwrap();
+    let has_started = async || cluster.fetch_path(0, "/startupz").await.unwrap().0 == 200;
+    wait_until("the startup probe passes", has_started).await;
+    cluster.kill_server(2);
+    let names_cause = async || {
+        let (status, reason) = cluster.fetch_path(0, "/startupz").await.unwrap();
+        status == 503 && reason.contains("server 3 holds copies")
+    };
+    wait_until("the startup probe names the dead server", names_cause).await;
+}
+
+#[tokio::test]
 async fn last_server_stops_serving_and_logs_the_lost_quorum() {
     let mut cluster = start_cluster(3).await;
     [1, 2].into_iter().for_each(|index| cluster.kill_server(index));

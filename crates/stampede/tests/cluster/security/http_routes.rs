@@ -54,6 +54,7 @@ async fn each_endpoint_admits_only_its_principals() {
         ("/healthz", Value::Null, &*everyone),
         ("/servingz", Value::Null, &everyone),
         ("/readyz", Value::Null, &everyone),
+        ("/startupz", Value::Null, &everyone),
         ("/metrics", Value::Null, "metrics operator"),
         ("/v1/cluster", Value::Null, "status operator"),
         ("/v1/latency", Value::Null, "status operator"),
