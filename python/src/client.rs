@@ -68,7 +68,9 @@ impl Client {
             .and_then(|()| ca_file.map_or(Ok(()), |path| options.load_ca_file(path)))
             .map_err(|error| PyValueError::new_err(error.message))?;
         let settings = &mut options.settings;
-        settings.timeout = convert_seconds("timeout", timeout)?.unwrap_or(settings.timeout);
+        if let Some(timeout) = convert_seconds("timeout", timeout)? {
+            settings.set_timeout(timeout);
+        }
         settings.key_retention =
             convert_seconds("key_retention", key_retention)?.unwrap_or(settings.key_retention);
         let runtime = Runtime::new(has_thread)?;

@@ -42,8 +42,9 @@ impl JsonOptions {
             options.load_ca_file(resolve_path(&path)?)?;
         }
         let settings = &mut options.settings;
-        settings.timeout =
-            self.timeout_ms.map(u64::from).map_or(settings.timeout, Duration::from_millis);
+        if let Some(timeout_ms) = self.timeout_ms {
+            settings.set_timeout(Duration::from_millis(timeout_ms.into()));
+        }
         settings.key_retention =
             self.key_retention_ms.map_or(settings.key_retention, Duration::from_millis);
         Ok(options)

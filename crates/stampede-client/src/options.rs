@@ -76,6 +76,8 @@ impl fmt::Debug for ClientOptions {
 pub struct Settings {
     /// The default timeout of a request, retries included.
     pub timeout: Duration,
+    /// How long a table scan or a feed call waits for one partition.
+    pub partition_timeout: Duration,
     /// The silence after which a server that owes a response is pinged.
     pub ping_interval: Duration,
     /// The time after an unanswered ping at which the client asks other replicas for the primary.
@@ -94,10 +96,23 @@ pub struct Settings {
     pub min_direct_response_time: Duration,
 }
 
+impl Settings {
+    /// Sets the timeout of all calls, including table scans and feed calls.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        (self.timeout, self.partition_timeout) = (timeout, timeout);
+    }
+
+    pub(crate) fn get_partition_timeout(&self) -> Duration {
+        // A longer one could overflow an `Instant`.
+        self.partition_timeout.min(Duration::from_secs(u32::MAX.into()))
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
             timeout: Duration::from_secs(5),
+            partition_timeout: Duration::from_secs(20),
             ping_interval: Duration::from_millis(40),
             ping_timeout: Duration::from_millis(80),
             connection_timeout: Duration::from_secs(2),

@@ -24,17 +24,13 @@ use tokio::sync::oneshot;
 
 use crate::handshake::create_transport_error;
 use crate::runtime::Runtime;
-use crate::{Client, Target};
+use crate::{CallResponse, Client, Settings, Target};
 
 /// A page ends at this size or after this time, whichever comes first.
 const PAGE_BYTES: usize = 128 << 10;
 const PAGE_DURATION: Duration = Duration::from_millis(250);
 /// The most partitions that [`Client::read_table_page`] reads at once, where each has few rows.
 const MAX_PAGE_CONCURRENCY: usize = 16;
-/// How long a scan waits for one partition that is unavailable or overloaded.
-pub(crate) const PARTITION_TIMEOUT: Duration = Duration::from_secs(20);
-/// How much of that remains after the first failure, which a pause of this process may have caused.
-const MIN_RETRY_PERIOD: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -346,7 +342,7 @@ impl Client {
         partition: PartitionId,
         mut cursor: Vec<u8>,
     ) -> Result<Vec<u8>, Error> {
-        let mut backoff = Backoff::new(self.get_runtime());
+        let mut backoff = Backoff::new(self.get_runtime(), self.get_settings());
         loop {
             let request = TableScanRequest { check: query.check.as_bytes(), cursor: &cursor };
             let results =
@@ -368,10 +364,13 @@ impl Client {
         partition: PartitionId,
         request: TransactionRequest<'_>,
     ) -> Result<Vec<u8>, Error> {
-        let (body, mut backoff) =
-            (RequestBody::Transaction(request), Backoff::new(self.get_runtime()));
+        let (body, mut backoff) = (
+            RequestBody::Transaction(request),
+            Backoff::new(self.get_runtime(), self.get_settings()),
+        );
         loop {
-            match self.call_partition_once(partition, &body, None).await {
+            let timeout = backoff.compute_attempt_timeout();
+            match self.decode_answer(self.download_response(partition, &body, timeout).await) {
                 Ok(answer) => return answer,
                 Err(error) => backoff.wait_or_fail(error).await?,
             }
@@ -383,12 +382,15 @@ impl Client {
         &self,
         partition: PartitionId,
         body: &RequestBody<'_>,
-        timeout: Option<Duration>,
+        timeout: Duration,
     ) -> Result<Result<Vec<u8>, Error>, Error> {
-        let result = match timeout {
-            Some(_) => self.call_with(Target::Primary(partition), body, timeout).await,
-            None => self.download_response(partition, body).await,
-        };
+        self.decode_answer(self.call_with(Target::Primary(partition), body, Some(timeout)).await)
+    }
+
+    fn decode_answer(
+        &self,
+        result: Result<CallResponse, Error>,
+    ) -> Result<Result<Vec<u8>, Error>, Error> {
         let response = result.map_err(|error| match error.code {
             ErrorCode::OutcomeUnknown if !self.is_closed() => {
                 Error::new(ErrorCode::Unavailable, error.message)
@@ -429,26 +431,41 @@ fn decode_rows(page: &PartitionPage, rows: &mut Vec<TableRow>) -> Result<(), Err
 /// The growing delays between the attempts on one partition.
 struct Backoff<'a> {
     runtime: &'a dyn Runtime,
+    settings: &'a Settings,
     deadline: Instant,
+    /// A first failure after this time is the result of a pause of this process.
+    pause_threshold: Instant,
     delay: Duration,
 }
 
 impl<'a> Backoff<'a> {
-    fn new(runtime: &'a dyn Runtime) -> Self {
-        Self { runtime, deadline: runtime.read_clock() + PARTITION_TIMEOUT, delay: MIN_RETRY_DELAY }
+    fn new(runtime: &'a dyn Runtime, settings: &'a Settings) -> Self {
+        let (now, timeout) = (runtime.read_clock(), settings.get_partition_timeout());
+        Self {
+            runtime,
+            settings,
+            deadline: now + timeout,
+            pause_threshold: now + timeout.min(settings.timeout) + MAX_RETRY_DELAY,
+            delay: MIN_RETRY_DELAY,
+        }
     }
 
     /// Waits for the next attempt. Returns `error` if it is final or the deadline has passed.
     async fn wait_or_fail(&mut self, error: Error) -> Result<(), Error> {
-        if self.delay == MIN_RETRY_DELAY {
-            self.deadline = self.deadline.max(self.runtime.read_clock() + MIN_RETRY_PERIOD);
+        let now = self.runtime.read_clock();
+        if self.delay == MIN_RETRY_DELAY && now >= self.pause_threshold {
+            self.deadline = now + self.settings.get_partition_timeout();
         }
-        if !error.code.is_retryable() || self.runtime.read_clock() >= self.deadline {
+        if !error.code.is_retryable() || now + self.delay >= self.deadline {
             return Err(error);
         }
         self.runtime.start_timer(self.delay).await;
         self.delay = MAX_RETRY_DELAY.min(2 * self.delay);
         Ok(())
+    }
+
+    fn compute_attempt_timeout(&self) -> Duration {
+        (self.deadline - self.runtime.read_clock()).min(self.settings.timeout).max(MIN_RETRY_DELAY)
     }
 }
 
@@ -458,8 +475,10 @@ mod tests {
 
     #[tokio::test]
     async fn first_failure_is_retried_after_a_pause_of_any_length() {
-        let runtime = tokio::runtime::Handle::current();
-        let mut backoff = Backoff { deadline: Instant::now(), ..Backoff::new(&runtime) };
+        let (runtime, settings) = (tokio::runtime::Handle::current(), Settings::default());
+        let (deadline, pause_threshold) = (Instant::now(), Instant::now());
+        let mut backoff =
+            Backoff { deadline, pause_threshold, ..Backoff::new(&runtime, &settings) };
         let error = Error::new(ErrorCode::Timeout, "injected");
         assert_eq!(backoff.wait_or_fail(error.clone()).await, Ok(()));
         backoff.deadline = Instant::now();

@@ -284,10 +284,11 @@ impl Client {
         &self,
         partition: stampede_protocol::id::PartitionId,
         body: &RequestBody<'_>,
+        timeout: Duration,
     ) -> Result<CallResponse, Error> {
         let encoded_body = encode_call(body)?;
         await_reply!(self, Call, move |machine, reply| {
-            machine.start_download(partition, &encoded_body, reply);
+            machine.start_download(partition, &encoded_body, Some(timeout), reply);
         })
     }
 

@@ -19,7 +19,6 @@ use super::page_cursor::{
     REVISITED_PARTITION_COUNT,
 };
 use super::{FeedPage, convert_read_error, decode_changes, decode_results};
-use crate::table_scan::PARTITION_TIMEOUT;
 use crate::{Client, Segment};
 
 /// A consumer that keeps up spreads each round over this time per partition of the cluster, within the
@@ -121,7 +120,8 @@ impl<'a> PageReader<'a> {
     ) -> Result<FeedPage, Error> {
         // A batch counts for at most its timeout, so that a pause of this process does not end the call.
         let (mut stall_duration, mut round_count) = (Duration::ZERO, 0);
-        let runtime = self.client.get_runtime();
+        let (runtime, timeout) =
+            (self.client.get_runtime(), self.client.get_settings().get_partition_timeout());
         loop {
             let (start_time, unconfirmed_count) =
                 (runtime.read_clock(), self.unconfirmed_partitions.len());
@@ -143,7 +143,8 @@ impl<'a> PageReader<'a> {
             }
             let ends_round = has_polls && self.cursor.next_index == 0;
             round_count += usize::from(ends_round);
-            let responses = self.send_batch(requests).await;
+            let remaining_time = timeout.checked_sub(stall_duration).filter(|time| !time.is_zero());
+            let responses = self.send_batch(requests, remaining_time.unwrap_or(timeout)).await;
             self.handle_responses(responses)?;
             let PageCursor { round, state, .. } = &mut self.cursor;
             let has_backlog =
@@ -163,7 +164,7 @@ impl<'a> PageReader<'a> {
             }
             // The first round may have begun in an earlier call.
             if let Some(error) =
-                self.last_error.take_if(|_| stall_duration >= PARTITION_TIMEOUT && round_count >= 2)
+                self.last_error.take_if(|_| stall_duration >= timeout && round_count >= 2)
             {
                 return Err(error);
             }
@@ -225,6 +226,7 @@ impl<'a> PageReader<'a> {
     async fn send_batch(
         &self,
         mut requests: BTreeMap<PartitionId, PartitionRequest>,
+        max_timeout: Duration,
     ) -> Vec<PartitionResponse> {
         let PageCursor { receipts, failed_partitions, state, .. } = &self.cursor;
         for &partition in receipts.keys().filter(|partition| !failed_partitions.contains(partition))
@@ -247,8 +249,8 @@ impl<'a> PageReader<'a> {
             encode(&mut bytes, &advance);
             responses.push(async move {
                 let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
-                let results =
-                    client.call_partition_once(partition, &body, Some(request.get_timeout())).await;
+                let timeout = request.limit_timeout(max_timeout);
+                let results = client.call_partition_once(partition, &body, timeout).await;
                 PartitionResponse {
                     partition,
                     request,

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{FeedRequest, ReadOptions, SuspensionState, validate_feed_name};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::PartitionId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{convert_read_error, decode_results, run_bounded};
+use super::{MAX_CONCURRENCY, convert_read_error, decode_results, run_bounded};
 use crate::{Client, Segment};
 
 /// Precedes the history id at the end of a message.
@@ -126,11 +127,9 @@ impl Client {
 
     /// Returns the state of the feed `name` in every partition, in their order.
     async fn fetch_suspension_states(&self, name: &str) -> Result<Vec<SuspensionState>, Error> {
-        let states = self.run_on_partitions(|client, partition| {
-            let name = name.to_owned();
-            async move { Ok((partition, client.fetch_suspension_state(partition, name).await?)) }
-        });
-        Ok(BTreeMap::from_iter(states.await?).into_values().collect())
+        let partitions = Segment::ALL.iterate_partitions(self.get_partition_count().await?);
+        let fetch_state = |partition| self.fetch_suspension_state(partition, name.to_owned());
+        stream::iter(partitions).map(fetch_state).buffered(MAX_CONCURRENCY).try_collect().await
     }
 
     async fn fetch_suspension_state(

@@ -290,8 +290,14 @@ impl<T> ClientMachine<T> {
     }
 
     /// Like [`Self::call`] with an encoded `body`, but its timeout does not end a response that is arriving.
-    pub fn start_download(&mut self, partition: PartitionId, body: &[u8], token: T) {
-        let session = Session { is_download: true, ..self.create_session(None) };
+    pub fn start_download(
+        &mut self,
+        partition: PartitionId,
+        body: &[u8],
+        timeout: Option<Duration>,
+        token: T,
+    ) {
+        let session = Session { is_download: true, ..self.create_session(timeout) };
         let submission = Submission::new(Kind::Call(Target::Primary(partition)), session, body);
         let submission = Submission { partition: Some(partition), ..submission };
         self.executor.submit_request(submission, Continuation::Call(token));

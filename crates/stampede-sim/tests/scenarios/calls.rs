@@ -231,3 +231,29 @@ fn orders_commit_once_and_reach_feeds_and_scans_through_faults() {
 fn calls_depend_on_no_real_clock_or_randomness() {
     assert_eq!(run_shop_with_faults(13), run_shop_with_faults(13));
 }
+
+#[test]
+fn scans_and_feed_calls_end_within_the_timeout_of_their_client() {
+    for (timeout_s, operation) in [1, 5]
+        .into_iter()
+        .flat_map(|timeout_s| ["scan", "read", "resume"].map(|name| (timeout_s, name)))
+    {
+        let (mut options, timeout) = (Options::new(1, 3), Duration::from_secs(timeout_s));
+        options.client_settings.set_timeout(timeout);
+        let mut simulation = create_cluster(options);
+        stampede_sim::operator::create_feed(&mut simulation, "deposits", &[TABLE], 1 << 20);
+        simulation.execute(1, &create_transfer(&simulation)).unwrap();
+        simulation.list_servers().into_iter().for_each(|server| simulation.kill_server(server));
+        let call = simulation.start_client_call(1, |client| async move {
+            let query = TableQuery::new(TABLE, &[]).unwrap();
+            match operation {
+                "scan" => client.scan_table(query, ScanPace::default()).read_rows().await.map(drop),
+                "read" => client.read_feed_page("deposits", Segment::ALL, None).await.map(drop),
+                _ => client.resume_feed("deposits", Segment::ALL).await,
+            }
+        });
+        let has_ended = simulation.run_until(timeout.mul_f32(1.05), |_| call.is_finished());
+        assert!(has_ended, "the {operation} outlasts the timeout of {timeout:?}");
+        assert!(simulation.wait_for_client_call(call).unwrap_err().code.is_retryable());
+    }
+}

@@ -1,0 +1,15 @@
+# Table scans and feed calls ignored the client's timeout
+
+**Found by** a model tester of the clients.
+
+**How it showed.** With `timeout=1` and no server, `read_feed`, `resume_feed` and `scan_table` failed after about 20 s.
+
+**Cause.** They waited a constant 20 s for each partition, and a resumption waited for every partition before it reported the first error.
+
+**Fix.** A timeout that the user sets replaces the constant, and no request outlasts what remains of it, except while a large response arrives. A resumption ends at the first error.
+
+**A failed attempt.** Applying the default of 5 s too made `orders_commit_once_and_reach_feeds_and_scans_through_faults` fail: a scan's error is final, and programs that had survived an outage of 20 s no longer would. So the default stays 20 s.
+
+**Test.** `scans_and_feed_calls_end_within_the_timeout_of_their_client`. The former code waited 20 s by its constant, as the tester's script showed.
+
+**Cost.** A program that sets a short timeout now gets a retryable error from a scan during a failover that outlasts it.
