@@ -296,9 +296,10 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [restore-failed-halfway](restore-failed-halfway.md), [restore-left-the-cluster-open](restore-left-the-cluster-open.md),
   [restore-to-a-time-applied-later-entries](restore-to-a-time-applied-later-entries.md),
   [retirement-ignored-a-running-successor](retirement-ignored-a-running-successor.md), [review-of-permissions](review-of-permissions.md),
-  [scripts-could-not-fail-ci](scripts-could-not-fail-ci.md), [shop-returned-the-payment-of-a-paid-order](shop-returned-the-payment-of-a-paid-order.md),
-  [small-data-had-a-large-log](small-data-had-a-large-log.md), [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md),
-  [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md),
+  [scans-ignored-the-timeout](scans-ignored-the-timeout.md), [scripts-could-not-fail-ci](scripts-could-not-fail-ci.md),
+  [shop-returned-the-payment-of-a-paid-order](shop-returned-the-payment-of-a-paid-order.md), [small-data-had-a-large-log](small-data-had-a-large-log.md),
+  [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md), [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md),
+  [startup-probe-hid-a-recovered-cluster](startup-probe-hid-a-recovered-cluster.md),
   [stopping-proxy-deleted-its-successors-socket](stopping-proxy-deleted-its-successors-socket.md),
   [stored-error-overflowed-the-stack](stored-error-overflowed-the-stack.md), [stray-quotes-merged-records](stray-quotes-merged-records.md),
   [subtotal-of-one-row-had-no-warning](subtotal-of-one-row-had-no-warning.md), [switchover-to-a-promoted-standby](switchover-to-a-promoted-standby.md),

@@ -15,15 +15,14 @@ The tests of the tile, the headline and the standby's label edit the status in t
 
 **Cost.** The first probe waits for the first status.
 
-## Still open
+## Causes in the servers
 
-These causes are in the servers. No fix was tried.
+**The throughput after an outage.** Two runs reported 8,614 and 8,971 tx/s, while the busiest second had 1,214 commits. A change of state triggers an early report, which divided the burst of queued commits by
+as little as 100 ms. The rate now covers about one report period. The tester's script then showed 870 tx/s. Test: `early_report_does_not_extrapolate_a_burst_of_commits`, which showed 5,000 tx/s for 500 commits before.
+The planner's request rates keep the short window, because it must react to a sale at once. So do the failure rates, which an early report can still overstate.
 
-| Symptom | Cause | Expected-failure test |
-|---|---|---|
-| When an outage ends, the throughput is overstated: two runs reported 8,614 and 8,971 tx/s, while the busiest second had 1,214 commits | From reading: a change of state triggers an early report, and `WorkerMeter::take_sample` divides the burst of queued commits by as little as 100 ms | The script `throughput_is_overstated_after_outage` |
-| Each open page adds 16 reads a second to the load that it shows | A probe is an ordinary read. The page cannot subtract its probes, because it knows neither the servers' windows nor the other pages | `latency_probes_are_not_counted_as_load` |
-| `stampede status` blames a partition for the refusals of a fenced cluster or a standby | `check_failures` ignores `passive_role`. Once it does not, the filter in the page's `renderProblems` can go | `status_of_a_fenced_cluster_blames_no_partition_for_refusals` |
+**The probes.** Each open page added 16 reads a second to the load that it showed. A probe is now a `GetKeyHorizon` request, which a primary answers after the same round as a read, but which is no transaction.
+Subtracting the probes in the page was rejected, because it knows neither the servers' windows nor the other pages. Test: `latency_probes_are_not_counted_as_load`, an expected failure before.
 
 **The advice of `status`** also blamed "a partition that does not answer" for the requests that a standby or a fenced cluster refuses. It now lists no problem for those, which
 `status_of_a_fenced_cluster_blames_no_partition_for_refusals` shows.

@@ -7,8 +7,11 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use serde::Serialize;
-use stampede_client::{Client, Transaction, TransactionOptions};
+use stampede_client::{Client, Target};
+use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::principal::Capability;
+use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use tokio::task::JoinSet;
 use utoipa::ToSchema;
 
@@ -44,7 +47,10 @@ pub(crate) async fn measure_latency(
 ) -> Result<Response, ApiError> {
     principal.require_capability(Capability::Status)?;
     gateway.client.wait_until_ready(Some(PROBE_TIMEOUT)).await?;
-    let probes = JoinSet::from_iter((0..PROBE_COUNT).map(|_| run_probe(gateway.client.clone())));
+    let partition_count = gateway.client.get_partition_count().await?;
+    let probes = JoinSet::from_iter((0..PROBE_COUNT).map(|_| {
+        run_probe(gateway.client.clone(), PartitionId(rand::random_range(0..partition_count)))
+    }));
     let mut results = probes.join_all().await;
     results.sort_unstable();
     let get_milliseconds = |index: usize| results[index].0.as_micros() as f64 / 1e3;
@@ -57,12 +63,17 @@ pub(crate) async fn measure_latency(
     Ok(create_json_response(StatusCode::OK, &latency))
 }
 
-/// Reads a random key. Returns the latency and whether the read failed.
-async fn run_probe(client: Client) -> (Duration, bool) {
-    let mut read = Transaction::new();
-    read.get(("latency-probe", &format!("{:x}", rand::random::<u64>())));
+/// Queries the primary of `partition`, which answers as it does a read, but counts no transaction. Returns the
+/// latency and whether the query failed.
+async fn run_probe(client: Client, partition: PartitionId) -> (Duration, bool) {
+    let body = RequestBody::Transaction(TransactionRequest::GetKeyHorizon);
     let start = Instant::now();
-    let options = TransactionOptions::default().with_timeout(PROBE_TIMEOUT);
-    let is_failed = client.execute_with(&read, &options).await.is_err();
-    (start.elapsed(), is_failed)
+    let response = client.call_with(Target::Primary(partition), &body, Some(PROBE_TIMEOUT)).await;
+    let is_answered = response.is_ok_and(|response| {
+        matches!(
+            response.decode(),
+            ResponseBody::Transaction(TransactionResponse::Committed { .. })
+        )
+    });
+    (start.elapsed(), !is_answered)
 }

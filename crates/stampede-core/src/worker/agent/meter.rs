@@ -1,5 +1,6 @@
 //! Measures the load of one worker and of its partitions.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use stampede_protocol::wall_clock::ClockErrors;
 
 use super::AgentContext;
 use super::commands::CommandLog;
+use super::reporter::REPORT_PERIOD;
 use super::saturation::{MIN_WINDOW, Reading, SATURATION_DELAY, SaturationDetector};
 use crate::worker::lifecycle::isolation::probe_sampled_peers;
 use crate::worker::{Partition, PartitionTable};
@@ -99,7 +101,8 @@ pub(super) struct PartitionSamples {
 /// The saturation of one worker.
 pub(super) struct WorkerMeter {
     sampled_at: Timestamp,
-    committed_count: u64,
+    /// The times and commit counts of the last samples, the oldest first.
+    committed_counts: VecDeque<(Timestamp, u64)>,
     /// The turns since `sampled_at`.
     turn_count: u32,
     /// The work rate of the previous report.
@@ -115,7 +118,7 @@ impl WorkerMeter {
     pub fn new(now: Timestamp) -> Self {
         Self {
             sampled_at: now,
-            committed_count: 0,
+            committed_counts: VecDeque::from([(now, 0)]),
             turn_count: 0,
             work_rate: 0.0,
             detector: SaturationDetector::new(now),
@@ -224,6 +227,19 @@ impl WorkerMeter {
         }
     }
 
+    /// Returns the rate since the sample whose age is closest to a report period. The shorter window of an early
+    /// report would extrapolate a burst, such as the requests that have waited for the end of an outage.
+    fn measure_commit_rate(&mut self, now: Timestamp, committed_count: u64) -> f32 {
+        let counts = &mut self.committed_counts;
+        let compute_error = |(time, _): (Timestamp, u64)| (now - time).abs_diff(REPORT_PERIOD);
+        while counts.len() > 1 && compute_error(counts[1]) <= compute_error(counts[0]) {
+            counts.pop_front();
+        }
+        let (start_time, start_count) = counts[0];
+        counts.push_back((now, committed_count));
+        (committed_count - start_count) as f32 / (now - start_time).max(REPORT_PERIOD).as_secs_f32()
+    }
+
     /// Measures the worker since the previous call. `samples` must hold all partitions.
     pub fn take_sample(
         &mut self,
@@ -233,9 +249,7 @@ impl WorkerMeter {
         probe_sampled_peers(environment);
         let now = environment.turn.now;
         let window = (now - std::mem::replace(&mut self.sampled_at, now)).max(MIN_WINDOW);
-        let committed_count = engine.statistics.counters.committed_count;
-        let commit_count =
-            committed_count - std::mem::replace(&mut self.committed_count, committed_count);
+        let commit_rate = self.measure_commit_rate(now, engine.statistics.counters.committed_count);
         let delay_us = std::mem::take(&mut self.network_delay_integral) / window.as_micros() as u64;
         let busy_fraction = if self.detector.is_fully_busy() {
             1.0
@@ -257,7 +271,7 @@ impl WorkerMeter {
                 is_saturated: self.detector.is_saturated(),
                 is_out_of_memory: environment.turn.pressure.get_reached_limit().is_some(),
                 is_stopping: environment.turn.is_stopping,
-                commit_rate: commit_count as f32 / window.as_secs_f32(),
+                commit_rate,
                 ..report.load
             },
             hot_rows: engine.statistics.take_hot_rows(window),

@@ -32,7 +32,7 @@ use crate::worker::coverage_marks::Mark;
 use crate::{ClientHandle, Destination, Environment};
 
 /// The usual time between two reports.
-const REPORT_PERIOD: Duration = Duration::from_secs(1);
+pub(super) const REPORT_PERIOD: Duration = Duration::from_secs(1);
 /// The shortest time between two reports.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of early reports that saturation may cause in a row. One is regained per period, so

@@ -42,6 +42,30 @@ fn slow_followers_are_reported_with_the_stage_and_the_row() {
 }
 
 #[test]
+fn early_report_does_not_extrapolate_a_burst_of_commits() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let (deposit, burst_count) = (create_deposit(&simulation, &[HOME]), 500);
+    let follower = simulation.get_members(HOME)[1];
+    simulation.run_for(Duration::from_secs(3));
+    // Each change of the suspected servers causes an early report.
+    simulation.kill_server(follower);
+    simulation.run_for(Duration::from_millis(250));
+    for _ in 0..burst_count {
+        simulation.start_transaction(1, &deposit);
+    }
+    simulation.start_server(follower);
+    let rates = (0..100).map(|_| {
+        simulation.run_for(Duration::from_millis(20));
+        simulation.fetch_cluster_status().servers.iter().map(|server| server.committed_per_s).sum()
+    });
+    let max_rate: u64 = rates.max().unwrap();
+    assert!(
+        (burst_count / 2..=burst_count).contains(&max_rate),
+        "the status shows {max_rate} tx/s"
+    );
+}
+
+#[test]
 fn refused_inserts_are_critical() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.set_out_of_memory(simulation.get_members(HOME)[1], true);

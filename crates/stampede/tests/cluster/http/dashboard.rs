@@ -355,7 +355,6 @@ async fn dashboard_draws_no_line_across_a_suspension() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the probes are counted as commits")]
 async fn latency_probes_are_not_counted_as_load() {
     let cluster = TestCluster::start().await;
     let http = HttpClient::new(&cluster.get_servers()[0].http_address);
