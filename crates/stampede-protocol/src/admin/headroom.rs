@@ -18,6 +18,18 @@ struct RunningServers<'a> {
     zones: BTreeMap<&'a str, Vec<(ServerId, u64)>>,
     /// The size of one copy of all partitions.
     data_bytes: u64,
+    /// The servers that can take copies.
+    targets: Vec<RepairTarget>,
+}
+
+/// A server that can take copies, as the predicted repairs fill it.
+#[derive(Clone, Copy)]
+struct RepairTarget {
+    id: ServerId,
+    /// An index into [`RunningServers::zones`].
+    zone_index: usize,
+    copy_count: usize,
+    free_bytes: u64,
 }
 
 /// Returns the worst loss of one server and, with several zones, that of one zone. Without the planner the
@@ -66,7 +78,23 @@ impl<'a> RunningServers<'a> {
                 servers.entry(id).and_modify(|(_, ids)| ids.push(PartitionId::from_index(index)));
             }
         }
-        Self { snapshot, servers, zones, data_bytes }
+        let mut targets = Vec::new();
+        for (zone_index, zone) in zones.values().enumerate() {
+            for &(id, max_bytes) in zone.iter().filter(|&&(_, max_bytes)| max_bytes > 0) {
+                let (server, partitions) = &servers[&id];
+                let sizes =
+                    partitions.iter().map(|id| snapshot.partitions[id.to_index()].load.byte_count);
+                let is_full = server.workers.iter().any(|worker| worker.is_out_of_memory);
+                let free_bytes = if is_full { 0 } else { max_bytes.saturating_sub(sizes.sum()) };
+                targets.push(RepairTarget {
+                    id,
+                    zone_index,
+                    copy_count: partitions.len(),
+                    free_bytes,
+                });
+            }
+        }
+        Self { snapshot, servers, zones, data_bytes, targets }
     }
 
     /// `lost` is sorted.
@@ -77,12 +105,14 @@ impl<'a> RunningServers<'a> {
         affected.dedup();
         let partition_count = self.snapshot.partitions.len().saturating_sub(1) as u16;
         let (mut busy_fractions, mut unavailable_partition_count) = (BTreeMap::new(), 0);
-        for id in affected {
+        let mut is_planner_lost = false;
+        for &id in &affected {
             let partition = &self.snapshot.partitions[id.to_index()];
             let current = partition.report.iter().flat_map(|report| &report.current);
             let survivors = current.filter(|id| !is_lost(id)).filter_map(|id| self.servers.get(id));
-            let survivor_count = survivors.clone().count();
-            unavailable_partition_count += u32::from(survivor_count <= REPLICA_COUNT / 2);
+            let is_stopped = survivors.clone().count() <= REPLICA_COUNT / 2;
+            is_planner_lost |= is_stopped && id == PartitionId::SYSTEM;
+            unavailable_partition_count += u32::from(is_stopped && id != PartitionId::SYSTEM);
             let Some(primary) = partition.route.primary.filter(is_lost) else { continue };
             let added_fraction = (1.0 - TYPICAL_FOLLOWER_SHARE)
                 * partition.load.request_rate
@@ -98,6 +128,8 @@ impl<'a> RunningServers<'a> {
                 busy_fractions.insert(worker, fraction + added_fraction);
             }
         }
+        // The system partition counts only if it alone stops, as in the problems of a status.
+        let unavailable_partition_count = unavailable_partition_count.max(is_planner_lost.into());
         let max_busy_fraction = busy_fractions.into_values().fold(0.0, f32::max);
         Headroom {
             scope,
@@ -105,8 +137,56 @@ impl<'a> RunningServers<'a> {
             unavailable_partition_count,
             max_busy_fraction,
             can_carry_load: unavailable_partition_count == 0 && max_busy_fraction <= 1.0,
-            can_repair: unavailable_partition_count == 0 && self.can_store_copies(is_lost),
+            can_repair: unavailable_partition_count == 0
+                && self.can_store_copies(is_lost)
+                && self.can_rebuild_copies(affected, is_lost),
         }
+    }
+
+    /// Returns whether each of the `affected` partitions finds one server with room for a whole copy. The
+    /// planner fills the server with the fewest copies, and may reach the largest partition last.
+    fn can_rebuild_copies(
+        &self,
+        mut affected: Vec<PartitionId>,
+        is_lost: impl Fn(&ServerId) -> bool,
+    ) -> bool {
+        let get_size = |id: &PartitionId| self.snapshot.partitions[id.to_index()].load.byte_count;
+        affected.sort_by_key(get_size);
+        let total_bytes: u64 = affected.iter().map(get_size).sum();
+        let mut targets = self.targets.clone();
+        targets.retain(|target| !is_lost(&target.id));
+        let zone_count = targets.chunk_by(|a, b| a.zone_index == b.zone_index).count();
+        let zone_limit = compute_zone_limit(zone_count);
+        // If any server could take all copies, the choice does not matter, and no search is needed.
+        let is_any_sufficient = targets.iter().all(|target| target.free_bytes >= total_bytes);
+        let zone_names = Vec::from_iter(self.zones.keys().copied());
+        affected.iter().all(|id| {
+            let report = self.snapshot.partitions[id.to_index()].report.iter();
+            let members = report.flat_map(|report| &report.current).filter(|id| !is_lost(id));
+            let survivors = Vec::from_iter(members.filter_map(|id| {
+                let zone = self.servers.get(id)?.0.info.zone.as_str();
+                Some((*id, zone_names.binary_search(&zone).ok()?))
+            }));
+            if survivors.len() >= REPLICA_COUNT {
+                return true;
+            }
+            let byte_count = get_size(id);
+            let mut permitted = targets.iter_mut().filter(|target| {
+                let in_zone = survivors.iter().filter(|(_, index)| *index == target.zone_index);
+                target.free_bytes >= byte_count
+                    && in_zone.count() < zone_limit
+                    && survivors.iter().all(|(id, _)| *id != target.id)
+            });
+            if is_any_sufficient {
+                return permitted.next().is_some();
+            }
+            let Some(target) = permitted.min_by_key(|target| target.copy_count) else {
+                return false;
+            };
+            target.copy_count += 1;
+            target.free_bytes -= byte_count;
+            true
+        })
     }
 
     /// Returns whether the servers that remain have room for all copies, within the zone rule.
