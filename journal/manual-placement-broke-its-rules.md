@@ -17,3 +17,9 @@ That order removed a live copy beside a dead one, as a model tester of the fix s
 With that order, `pin_return_breaks_zone_rule.py` failed again in one run of a debug build, although its scenario passed.
 The return to a pin replaced a copy that was only briefly not current, even the only one of its zone. It now waits for three current copies
 (`return_to_a_pin_waits_for_the_restart_of_the_only_copy_in_a_zone`, which failed before), so a pin returns later while another member is down.
+
+## `balance pin` moved a partition
+
+A model tester of overload migrated a partition, restarted its primary, and pinned it. The role returned to the earlier target, because a pin kept an operator's earlier choice.
+A new pin now takes the present primary (`pin_keeps_the_present_primary_instead_of_an_earlier_migration_target`, which failed before). `balance spread --pin` pins each move as it ends,
+so that a failover during the command does not change its result.

@@ -11,3 +11,20 @@
 **Test.** `planner_commands_a_primary_behind_a_failed_link` and `target_that_cannot_reach_a_backup_copies_from_the_primary`.
 
 **Cost.** A message for a dead server takes up to five more hops before it is dropped.
+
+## A drain without a link to its only target
+
+**Found by** a model tester of consistency. With three zones of two servers, the drain of a server that could not reach its zone peer never ended.
+
+**Cause.** The primary replicates to the target, and the planner repeated each failed move under the same primary. It cannot know the link beforehand, because
+servers without a common partition do not watch each other.
+
+**Fix.** Once a move has failed under a draining primary, that server hands each of its roles to a follower before the copy.
+
+**Test.** `drain_finishes_without_a_link_to_the_only_target`, which failed before.
+
+**Cost.** One more handover for each remaining primary of such a server. If the failed link joins the only target and a primary that stays, the move is still repeated until the link returns.
+
+## A blocked drain showed no reason
+
+The same kind of drain also waits if its zone has no room. `status` now reports that, as it does for a repair (`status_names_the_lack_of_space_that_blocks_a_drain`, which failed before).

@@ -37,5 +37,8 @@ and a draining primary that accepts no connection first hands its role to a back
 The cost is one more handover for each of its primaries.
 
 A model tester of the operator's tools joined two such servers with `migrate`, which exited with 0 and left the partition degraded. Operator moves skipped the check of the links, and are now refused
-(`migration_does_not_join_two_servers_that_accept_no_connection`, which failed before). A target whose first address check has no result yet is still accepted, because every server of a new cluster is in that state.
-`migration_does_not_join_two_servers_before_their_first_address_check` shows it, as an expected failure. The planner would have to postpone the request until the check has a result, which was not tried.
+(`migration_does_not_join_two_servers_that_accept_no_connection`, which failed before).
+
+A target whose first address check had no result yet was still accepted, because every server of a new cluster is in that state. Such a move is now logged, but sends no command until
+one end of each link is confirmed. It is cancelled once the check fails, or has had no result for the repair delay (`migration_does_not_join_two_servers_before_their_first_address_check` and
+`migration_that_awaits_an_address_check_finishes_after_it_or_is_cancelled`, which failed before). The cost is that a copy in a new cluster waits for that check.

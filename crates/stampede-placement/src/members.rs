@@ -68,6 +68,22 @@ impl<'a> Members<'a> {
         missing.find(is_lost).copied()
     }
 
+    /// Returns whether a member is lost, and its repair runs or has a possible target.
+    pub fn is_repair_pending(self) -> bool {
+        let Some(lost) = self.find_lost_member() else { return false };
+        let is_target = |server: &Server| {
+            server.mode != ServerMode::Absent
+                && !server.is_down(self.cluster.now)
+                && self.is_replacement_permitted(lost, server)
+        };
+        self.partition.placement.active_move.is_some()
+            || self.cluster.servers.values().any(is_target)
+    }
+
+    pub fn find_draining_member(self) -> Option<ServerId> {
+        Some(self.iterate_servers().find(|member| member.mode == ServerMode::Draining)?.info.id)
+    }
+
     /// Returns whether the zone of `target` has room for a copy once `removed` is gone.
     pub fn is_zone_allowed(self, removed: ServerId, target: &Server) -> bool {
         let others = self.iterate_others(removed);
@@ -121,14 +137,17 @@ impl<'a> Members<'a> {
         target.accepts_connections() || peers.all(Server::accepts_connections)
     }
 
-    /// Returns a follower to take the role of a draining primary that accepts no connection. The only
-    /// target for its copy may accept none either.
+    /// Returns a follower to take the role of a draining primary that may have no link to the only target
+    /// for its copy, because it accepts no connection or such a copy has failed.
     pub fn choose_primary_for_drain(self) -> Option<ServerId> {
         let primary = self.cluster.servers.get(&self.partition.route.primary?)?;
-        if primary.mode != ServerMode::Draining || primary.accepts_connections() {
+        let is_link_doubtful = !primary.accepts_connections() || primary.has_failed_drain_move;
+        if primary.mode != ServerMode::Draining || !is_link_doubtful {
             return None;
         }
-        Some(self.iterate_role_candidates().find(|member| member.accepts_connections())?.info.id)
+        let candidates =
+            self.iterate_role_candidates().filter(|member| member.accepts_connections());
+        Some(candidates.min_by_key(|member| member.totals.preferred_count)?.info.id)
     }
 
     /// Returns whether `target` may replace `removed` now, in a paced copy.

@@ -13,7 +13,7 @@ use stampede_protocol::time::Timestamp;
 
 use crate::cluster::{Cluster, REPORT_TIMEOUT};
 use crate::members::Members;
-use crate::record::Move;
+use crate::record::{Move, ServerMode};
 
 /// The time after which a command without a visible effect is sent again.
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
@@ -59,6 +59,13 @@ fn choose_step(active_move: &Move, report: &PartitionReport) -> Step {
         }
         _ => Step::Finish(Err("the members of the partition changed".to_owned())),
     }
+}
+
+pub(crate) fn describe_missing_link(id: PartitionId, target: ServerId) -> String {
+    format!(
+        "target server {target} and a member of partition {id} both accept no connection; \
+         check --advertise-host and firewalls"
+    )
 }
 
 /// What this planner has done about one active move.
@@ -176,6 +183,14 @@ impl MoveDriver {
         if self.progress[&id].handover_count > MAX_HANDOVER_COUNT {
             return Some(format!("target server {target} did not take the primary role"));
         }
+        // A new planner lacks the results of the address checks.
+        if self.is_awaiting_links(cluster, id)
+            && cluster.now - cluster.started_at > REPORT_TIMEOUT
+            && !cluster.servers[&target]
+                .is_awaiting_address_check(cluster.now, cluster.repair_delay)
+        {
+            return Some(describe_missing_link(id, target));
+        }
         let report = partition.get_report(cluster.now)?;
         if active_move.reason == MoveReason::Repair {
             let removed = active_move.removed.filter(|removed| report.current.contains(removed))?;
@@ -185,6 +200,21 @@ impl MoveDriver {
             .find_lost_member()
             .filter(|&lost| Some(lost) != active_move.removed)?;
         Some(format!("the copy on server {lost} must be repaired first"))
+    }
+
+    /// Returns whether the move of `id` has not started, and would join two servers that are not known to
+    /// accept connections.
+    fn is_awaiting_links(&self, cluster: &Cluster, id: PartitionId) -> bool {
+        let members = Members::new(cluster, id);
+        let Some(Move { removed: Some(removed), target, .. }) =
+            members.partition.placement.active_move
+        else {
+            return false;
+        };
+        self.progress.get(&id).is_some_and(|progress| progress.last_command.is_none())
+            && !members.partition.route.replicas.contains(&target)
+            && (cluster.servers.get(&target))
+                .is_some_and(|target| !members.can_connect_target(removed, target))
     }
 
     pub fn advance_move(&mut self, cluster: &mut Cluster, id: PartitionId) {
@@ -199,6 +229,7 @@ impl MoveDriver {
         };
         match step {
             Step::Wait => {}
+            Step::Send(CommandAction::Replace { .. }) if self.is_awaiting_links(cluster, id) => {}
             Step::Finish(result) => self.finish_move(cluster, id, result),
             Step::Send(action) => {
                 let (move_id, route_version) = (Some(active_move.id), partition.route.version);
@@ -262,6 +293,11 @@ impl MoveDriver {
             Err(cause) => {
                 tracing::warn!(partition = %id, target = %ended.target, cause, "move failed");
                 cluster.get_server_mut(ended.target).avoided_until = cluster.now + FAILURE_BACKOFF;
+                let primary = cluster.get_partition(id).route.primary;
+                if let Some(source) = ended.removed.filter(|&removed| Some(removed) == primary) {
+                    let server = cluster.get_server_mut(source);
+                    server.has_failed_drain_move |= server.mode == ServerMode::Draining;
+                }
             }
         }
         self.ended.push_back(EndedMove { partition: id, ended, result });

@@ -12,7 +12,7 @@ use stampede_transport::ClientHandle;
 
 use crate::cluster::{Cluster, Partition, Server};
 use crate::members::Members;
-use crate::moves::{EndedMove, MoveDriver};
+use crate::moves::{EndedMove, MoveDriver, describe_missing_link};
 use crate::record::ServerMode;
 use crate::snapshot::take_snapshot;
 use crate::upgrade;
@@ -194,8 +194,8 @@ impl OperatorRequests {
             PlannerRequest::SetPinned(id, is_pinned) => {
                 find_partition(cluster, id)?;
                 cluster.update_partition(id, |Partition { placement, route, .. }| {
-                    if is_pinned && !placement.is_pinned && !placement.is_manual {
-                        placement.preferred_primary = route.primary;
+                    if is_pinned && !placement.is_pinned {
+                        placement.preferred_primary = route.primary.or(placement.preferred_primary);
                     }
                     placement.is_pinned = is_pinned;
                     placement.is_manual &= is_pinned;
@@ -288,10 +288,7 @@ fn migrate_partition(
         _ if step.removed.is_some_and(|removed| !members.can_connect_target(removed, server))
             && !server.is_awaiting_address_check(cluster.now, cluster.repair_delay) =>
         {
-            format!(
-                "target server {target} and a member of partition {id} both accept no connection; \
-                 check --advertise-host and firewalls"
-            )
+            describe_missing_link(id, target)
         }
         _ => {
             moves.start_move(cluster, id, step);

@@ -16,7 +16,6 @@ use crate::balancer::would_add_load;
 use crate::cluster::{BASE_WEIGHT, Cluster, Server};
 use crate::members::Members;
 use crate::moves::{MoveDriver, PlannedMove};
-use crate::record::ServerMode;
 use crate::slow_servers::choose_substitute_primary;
 
 /// The number of partitions that one step visits.
@@ -32,8 +31,8 @@ const SCAN_STRIDE: usize = 40_507;
 const RECEIVER_COUNT: usize = 16;
 /// Evenness gives a server no new peer beyond this number.
 const MAX_PEER_COUNT: usize = 2 * DEFAULT_SCATTER_WIDTH as usize;
-/// No copy moves for balance until this long after the scan last saw a lost copy, which is more than
-/// one pass. Such moves would compete with the repairs for bandwidth and memory.
+/// No copy moves for balance until this long after the scan last saw a lost copy that a server can
+/// take, which is more than one pass. Such moves would compete with the repairs for bandwidth and memory.
 const REPAIR_PRIORITY_DURATION: Duration = Duration::from_secs(3);
 /// A server must have been up for this long before primary roles return to it.
 const STABLE_UPTIME: Duration = Duration::from_secs(1);
@@ -67,6 +66,9 @@ pub(crate) struct Scanner {
     next_step_at: Timestamp,
     /// The number of partitions that were visited since a move was last started.
     idle_visit_count: usize,
+    /// The number of partitions that were visited beside a full server since a large copy last left one.
+    /// Smaller copies leave only after a whole pass, because they need more moves.
+    relief_visit_count: usize,
     /// Until this time, repairs are taken to be pending.
     repairing_until: Timestamp,
     /// No primary role is spread before this time.
@@ -92,10 +94,14 @@ impl Scanner {
         cluster.update_zone_limit();
         let shares = compute_shares(cluster);
         let partition_count = cluster.partitions.len();
+        if !cluster.servers.values().any(Server::is_out_of_memory) {
+            self.relief_visit_count = 0;
+        }
         let mut move_count = 0;
         let visit_count = PARTITIONS_PER_STEP.min(partition_count);
         for _ in 0..visit_count {
             self.index = (self.index + SCAN_STRIDE) % partition_count;
+            self.relief_visit_count += 1;
             let id = PartitionId::from_index(self.index);
             move_count += usize::from(self.visit_partition(cluster, moves, id, &shares));
             if move_count == MOVES_PER_STEP {
@@ -120,7 +126,7 @@ impl Scanner {
     ) -> bool {
         let (now, partition) = (cluster.now, cluster.get_partition(id));
         let Some(report) = partition.get_report(now) else { return false };
-        if Members::new(cluster, id).find_lost_member().is_some() {
+        if Members::new(cluster, id).is_repair_pending() {
             self.repairing_until = now + REPAIR_PRIORITY_DURATION;
         }
         if let Some(active_move) = &partition.placement.active_move {
@@ -139,11 +145,18 @@ impl Scanner {
             && partition.load.request_rate <= 100.0 + 4.0 * shares.mean_request_rate;
         cluster.adopt_primary_if_needed(id);
 
+        // The copy would fail again under this primary. It starts at the next visit even if the handover fails.
+        if Members::new(cluster, id).choose_primary_for_drain().is_some()
+            && compute_time_since_handover(cluster, id) >= RETURN_INTERVAL
+            && correct_primary_role(cluster, moves, id)
+        {
+            return true;
+        }
         let members = Members::new(cluster, id);
         let mut replacement =
             plan_required_replacement(members).or_else(|| plan_pinned_copy(members));
         if replacement.is_none() && is_optional_move_allowed {
-            replacement = plan_memory_relief(members)
+            replacement = (self.plan_relief_by_size(members))
                 .or_else(|| plan_evacuation(members))
                 .or_else(|| plan_zone_correction(members));
         }
@@ -159,6 +172,20 @@ impl Scanner {
         self.record_copy(replacement.reason, now);
         moves.start_move(cluster, id, replacement);
         true
+    }
+
+    /// Plans the relief of a full server, with its larger copies for as long as any of them can leave.
+    fn plan_relief_by_size(&mut self, members: Members) -> Option<PlannedMove> {
+        let byte_count = members.partition.weight - BASE_WEIGHT;
+        let is_large = |source: &Server| {
+            byte_count * source.totals.replica_count >= source.count_intended_bytes()
+        };
+        if let Some(step) = plan_memory_relief(members, is_large) {
+            self.relief_visit_count = 0;
+            return Some(step);
+        }
+        let is_pass_complete = self.relief_visit_count > members.cluster.partitions.len();
+        plan_memory_relief(members, |source| is_pass_complete && !is_large(source))
     }
 
     fn record_copy(&mut self, reason: MoveReason, now: Timestamp) {
@@ -236,8 +263,7 @@ fn plan_required_replacement(members: Members) -> Option<PlannedMove> {
                 .or_else(|| members.choose_draining_target(lost))?,
         ));
     }
-    let draining = members.iterate_servers().find(|member| member.mode == ServerMode::Draining)?;
-    let removed = draining.info.id;
+    let removed = members.find_draining_member()?;
     // Removing one of only two caught-up members would put the partition at risk.
     let current = &members.partition.get_report(members.cluster.now)?.current;
     if !members.iterate_others(removed).all(|member| current.contains(&member.info.id)) {
@@ -260,16 +286,20 @@ fn plan_pinned_copy(members: Members) -> Option<PlannedMove> {
     is_ready.then(|| create_replacement(MoveReason::Rebalance, removed, pinned))
 }
 
-fn plan_memory_relief(members: Members) -> Option<PlannedMove> {
-    let source = members.iterate_movable().find(|member| member.needs_relief())?;
+/// Moves the copy of a full member that satisfies `is_eligible`.
+fn plan_memory_relief(
+    members: Members,
+    is_eligible: impl Fn(&Server) -> bool,
+) -> Option<PlannedMove> {
     let byte_count = members.partition.weight - BASE_WEIGHT;
-    if byte_count == 0 || byte_count * source.totals.replica_count < source.count_intended_bytes() {
-        return None;
-    }
-    let target = members.choose_target(source.info.id)?;
-    let is_improvement = members.cluster.servers[&target].compute_data_share(byte_count)
-        < MAX_RELIEF_SHARE_RATIO * source.compute_data_share(0);
-    is_improvement.then(|| create_replacement(MoveReason::Memory, source.info.id, target))
+    let mut sources = (members.iterate_movable())
+        .filter(|member| byte_count > 0 && member.needs_relief() && is_eligible(member));
+    sources.find_map(|source| {
+        let target = members.choose_target(source.info.id)?;
+        let is_improvement = members.cluster.servers[&target].compute_data_share(byte_count)
+            < MAX_RELIEF_SHARE_RATIO * source.compute_data_share(0);
+        is_improvement.then(|| create_replacement(MoveReason::Memory, source.info.id, target))
+    })
 }
 
 /// Moves a follower off a very slow server.
@@ -367,7 +397,7 @@ fn correct_primary_role(cluster: &mut Cluster, moves: &mut MoveDriver, id: Parti
         return false;
     }
     let route_version = partition.route.version;
-    let elapsed = partition.handover_requested_at.map_or(Duration::MAX, |time| cluster.now - time);
+    let elapsed = compute_time_since_handover(cluster, id);
     let returning = find_returning_primary(cluster, id).filter(|_| elapsed >= RETURN_INTERVAL);
     let choose_substitute = || {
         (elapsed >= SUBSTITUTION_INTERVAL)
@@ -378,6 +408,11 @@ fn correct_primary_role(cluster: &mut Cluster, moves: &mut MoveDriver, id: Parti
     cluster.partitions[id.to_index()].handover_requested_at = Some(cluster.now);
     moves.send_command(cluster, id, Command { move_id: None, route_version, action });
     true
+}
+
+/// Returns the time since the scan last asked for a handover of `id`.
+fn compute_time_since_handover(cluster: &Cluster, id: PartitionId) -> Duration {
+    cluster.get_partition(id).handover_requested_at.map_or(Duration::MAX, |time| cluster.now - time)
 }
 
 /// Returns the preferred primary of `id`, if it lacks the role and is ready to take it.

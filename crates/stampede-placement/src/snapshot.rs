@@ -1,5 +1,7 @@
 //! The planner's view of the cluster, for a status.
 
+use std::collections::BTreeMap;
+
 use stampede_protocol::admin::snapshot::{
     AWAITED_RESTORE_MOVE_ID, BLOCKED_REPAIR_MOVE_ID, ClusterSnapshot, PartitionSnapshot,
     ServerSnapshot,
@@ -12,7 +14,7 @@ use crate::members::Members;
 use crate::moves::MoveDriver;
 use crate::record::ServerMode;
 
-/// The number of waiting repairs that one snapshot examines. Each reads all servers.
+/// The number of waiting repairs, and of waiting drain moves, that one snapshot examines. Each reads all servers.
 const MAX_EXAMINED_REPAIR_COUNT: usize = 64;
 
 pub(crate) fn take_snapshot(
@@ -24,6 +26,7 @@ pub(crate) fn take_snapshot(
         planner: Some(planner),
         is_balancing_paused: cluster.record.is_balancing_paused,
         migrations: moves.describe_moves(cluster),
+        blocked_drains: find_blocked_drains(cluster),
         ..ClusterSnapshot::default()
     };
     for server in cluster.servers.values().filter(|server| server.mode != ServerMode::Absent) {
@@ -83,4 +86,16 @@ fn add_blocked_repairs(cluster: &Cluster, snapshots: &mut [PartitionSnapshot]) {
             report.failure = Some((BLOCKED_REPAIR_MOVE_ID, cause.to_owned()));
         }
     }
+}
+
+fn find_blocked_drains(cluster: &Cluster) -> BTreeMap<ServerId, String> {
+    let idle =
+        cluster.partitions.iter().filter(|partition| partition.placement.active_move.is_none());
+    let waiting = idle.filter_map(|partition| {
+        let members = Members { cluster, partition };
+        Some((members, members.find_draining_member()?))
+    });
+    (waiting.take(MAX_EXAMINED_REPAIR_COUNT))
+        .filter_map(|(members, id)| Some((id, members.describe_blocked_repair(id)?.to_owned())))
+        .collect()
 }

@@ -163,6 +163,7 @@ impl Cluster {
     pub fn set_server(&mut self, info: ServerInfo, mode: ServerMode) {
         self.changed.insert(Subject::Server(info.id));
         let server = self.get_server_mut(info.id);
+        server.has_failed_drain_move &= mode == ServerMode::Draining;
         (server.info, server.mode) = (info, mode);
     }
 

@@ -66,6 +66,8 @@ pub(crate) struct Server {
     pub is_filling: bool,
     /// It receives no automatic move before this time, because it is new or one has failed.
     pub avoided_until: Timestamp,
+    /// Whether a move of its present drain has failed while it was the primary.
+    pub has_failed_drain_move: bool,
     pub slowness: Slowness,
     /// The empty server that has taken over its address, and so shows that it is gone.
     pub successor: Option<ServerId>,

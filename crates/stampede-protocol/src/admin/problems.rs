@@ -26,6 +26,7 @@ pub(super) fn find_problems(
     loading_servers: &BTreeMap<ServerId, LoadProgress>,
     clock_errors: &BTreeMap<ServerId, ClockErrors>,
     suspicions: &BTreeSet<(ServerId, ServerId)>,
+    blocked_drains: &BTreeMap<ServerId, String>,
 ) -> Vec<Problem> {
     let checks =
         [check_availability, check_capacity, check_latency, check_copies, check_in_doubt_rows];
@@ -33,6 +34,7 @@ pub(super) fn find_problems(
     problems.extend(check_failures(status));
     problems.extend(check_reachability(status, diagnostics));
     problems.extend(check_links(suspicions));
+    problems.extend(check_drains(blocked_drains));
     problems.extend(check_clocks(status, clock_errors));
     problems.splice(..0, check_loading(loading_servers));
     problems.sort_by_key(|problem| Reverse(problem.severity));
@@ -192,6 +194,17 @@ fn check_links(suspicions: &BTreeSet<(ServerId, ServerId)>) -> Option<Problem> {
         severity: Severity::Warning,
         summary: "running servers cannot reach each other".to_owned(),
         advice: format!("Stop no server, and check the network between {}.", names.join(", ")),
+    })
+}
+
+fn check_drains(blocked_drains: &BTreeMap<ServerId, String>) -> impl Iterator<Item = Problem> {
+    blocked_drains.iter().take(MAX_LISTED_SERVER_COUNT).map(|(id, cause)| Problem {
+        severity: Severity::Warning,
+        summary: format!("the drain of server {id} is blocked"),
+        advice: format!(
+            "Some of its copies cannot move: {cause}. Add servers, raise their limits, or run \
+             `stampede drain {id} --cancel`."
+        ),
     })
 }
 

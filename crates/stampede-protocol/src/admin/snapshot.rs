@@ -91,6 +91,9 @@ pub struct ClusterSnapshot {
     /// Each running server, paired with each server that it finds unresponsive.
     #[serde(deserialize_with = "read_trailing_field")]
     pub suspicions: BTreeSet<(ServerId, ServerId)>,
+    /// Each draining server that has a copy without a target, with the cause.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub blocked_drains: BTreeMap<ServerId, String>,
 }
 
 /// What is known of one server.
@@ -231,6 +234,7 @@ impl ClusterSnapshot {
             &self.loading_servers,
             &self.clock_errors,
             &self.suspicions,
+            &self.blocked_drains,
         );
         ClusterStatus { problems: fence_problem.into_iter().chain(problems).collect(), ..status }
     }

@@ -285,7 +285,10 @@ fn server_at_its_memory_limit_gives_up_a_large_copy() {
     simulation.run_for(Duration::from_secs(2));
     assert!(simulation.get_members(PartitionId(0)).contains(&full));
 
-    simulation.set_out_of_memory(full, false);
+    // That server has given its small copies away, so a new cluster has those that grow.
+    let mut simulation = create_cluster(4, 1, 4);
+    let [_, full, _] = simulation.get_members(PartitionId(0));
+    simulation.load_rows(PartitionId(0), 40, 100_000);
     let added = simulation.add_server(1);
     simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
     simulation

@@ -104,7 +104,8 @@ async fn wait_until_drained(
         }
         if Instant::now() >= deadline {
             bail!(
-                "server {id} still holds {copy_count} copies after {timeout:?}; the drain continues"
+                "server {id} still holds {copy_count} copies after {timeout:?}; the drain continues, \
+                 and `stampede status` shows whether it is blocked"
             );
         }
         let initial_count = bar.length().unwrap_or(0).max(copy_count);

@@ -8,7 +8,7 @@ use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_sim::{Options, Simulation};
 
 use super::count_replicas;
-use crate::support::{create_cluster, to_millis, wait_for_new_primary};
+use crate::support::{HOME, create_cluster, to_millis, wait_for_new_primary};
 
 fn create_filled_cluster(server_count: usize, partition_bytes: usize) -> Simulation {
     let mut simulation =
@@ -43,6 +43,90 @@ fn full_server_gives_copies_to_larger_servers_that_hold_as_many_bytes() {
     simulation.set_out_of_memory(server, true);
     simulation.run_for(Duration::from_secs(5));
     assert!(count_replicas(&simulation, server).1 <= copy_count * 9 / 10);
+}
+
+#[test]
+fn full_server_gives_small_copies_away_if_its_large_one_fits_nowhere() {
+    let mut simulation = create_filled_cluster(6, 20_000);
+    for server in simulation.list_servers() {
+        let resources = Resources { max_disk_data_bytes: 1_400_000, ..Resources::default() };
+        simulation.set_resources(server, resources);
+    }
+    simulation.run_for(Duration::from_secs(2));
+    simulation.load_rows(HOME, 11, 100_000);
+    let members = simulation.get_members(HOME);
+    let copy_counts = members.map(|server| count_replicas(&simulation, server).1);
+    members.into_iter().for_each(|server| simulation.set_out_of_memory(server, true));
+    simulation.run_for(Duration::from_secs(5));
+    for (server, copy_count) in members.into_iter().zip(copy_counts) {
+        let new_count = count_replicas(&simulation, server).1;
+        assert!(new_count <= copy_count * 2 / 3, "{new_count} of {copy_count} copies on {server}");
+    }
+}
+
+/// Returns three zones, of which that of servers 1 and 4 has no room for all copies on server 4.
+fn create_cluster_with_a_small_zone() -> Simulation {
+    let mut simulation =
+        Simulation::new(Options { partition_count: 32, zone_count: 3, ..Options::new(1, 4) });
+    for partition in simulation.list_partitions() {
+        simulation.load_rows(partition, 1, 20_000);
+    }
+    let resources = Resources { max_disk_data_bytes: 600_000, ..Resources::default() };
+    simulation.set_resources(ServerId(4), resources);
+    simulation.run_for(Duration::from_secs(2));
+    simulation
+}
+
+#[test]
+fn added_servers_take_copies_while_a_repair_is_blocked() {
+    let mut simulation = create_cluster_with_a_small_zone();
+    simulation.kill_server(ServerId(1));
+    simulation.run_for(Duration::from_secs(15));
+    let added_servers = [(); 2].map(|()| simulation.add_server(1));
+    simulation.run_for(Duration::from_secs(10));
+    assert!(!simulation.fetch_cluster_status().is_healthy());
+    for server in added_servers {
+        let (_, copy_count) = count_replicas(&simulation, server);
+        assert!(copy_count >= 8, "{copy_count} copies on server {server}");
+    }
+}
+
+#[test]
+fn full_server_is_relieved_beside_one_whose_zone_has_no_room() {
+    for (blocked, relieved) in [(3, 2), (2, 3)].map(|(a, b)| (ServerId(a), ServerId(b))) {
+        let mut simulation =
+            Simulation::new(Options { partition_count: 32, zone_count: 3, ..Options::new(1, 6) });
+        for partition in simulation.list_partitions() {
+            simulation.load_rows(partition, 1, 20_000);
+        }
+        simulation.run_for(Duration::from_secs(2));
+        let (_, copy_count) = count_replicas(&simulation, relieved);
+        for server in simulation.list_servers() {
+            if server != ServerId(relieved.0 + 3) {
+                let resources = Resources { max_disk_data_bytes: 60_000, ..Resources::default() };
+                simulation.set_resources(server, resources);
+                simulation.set_out_of_memory(server, true);
+            }
+        }
+        simulation.run_for(Duration::from_secs(5));
+        let new_count = count_replicas(&simulation, relieved).1;
+        assert!(new_count < copy_count / 3, "{new_count} of {copy_count} copies beside {blocked}");
+    }
+}
+
+#[test]
+fn status_names_the_lack_of_space_that_blocks_a_drain() {
+    let mut simulation = create_cluster_with_a_small_zone();
+    simulation.call_planner(PlannerRequest::SetDraining(ServerId(1), true)).unwrap();
+    simulation.run_for(Duration::from_secs(5));
+    let problems = simulation.fetch_cluster_status().problems;
+    let [problem] = &problems[..] else { panic!("expected one problem: {problems:?}") };
+    assert_eq!(problem.summary, "the drain of server 1 is blocked");
+    assert!(problem.advice.contains("memory and disk space"), "{problem:?}");
+    simulation.set_resources(ServerId(4), Resources::default());
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!(count_replicas(&simulation, ServerId(1)).1, 0);
+    assert!(simulation.fetch_cluster_status().problems.is_empty());
 }
 
 #[test]

@@ -152,9 +152,7 @@ fn migration_does_not_join_two_servers_that_accept_no_connection() {
     simulation.migrate(HOME, target);
 }
 
-/// An open bug: see `journal/server-that-accepts-no-connection.md`.
 #[test]
-#[should_panic(expected = "both unconfirmed servers are members")]
 fn migration_does_not_join_two_servers_before_their_first_address_check() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let [follower, target] = [(); 2].map(|()| {
@@ -171,4 +169,44 @@ fn migration_does_not_join_two_servers_before_their_first_address_check() {
         !(members.contains(&follower) && members.contains(&target)),
         "both unconfirmed servers are members after {result:?}"
     );
+}
+
+#[test]
+fn migration_that_awaits_an_address_check_finishes_after_it_or_is_cancelled() {
+    for is_cancelled in [false, true] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        let [follower, target] = [(); 2].map(|()| {
+            let server = simulation.add_server(1);
+            withhold_address_confirmation(&mut simulation, server);
+            server
+        });
+        simulation.run_for(Duration::from_secs(3));
+        simulation.migrate(HOME, follower);
+        simulation.migrate(HOME, simulation.get_members(HOME)[1]);
+        let request = PlannerRequest::Migrate { partition: HOME, target };
+        let ticket = simulation.start_planner_request(1, request);
+        simulation.run_for(Duration::from_secs(1));
+        assert!(!simulation.get_members(HOME).contains(&target));
+        if is_cancelled {
+            simulation.call_planner(PlannerRequest::CancelMigration(HOME)).unwrap();
+        }
+        simulation.set_resources(target, Resources::default());
+        assert_eq!(simulation.wait_for_planner(ticket).is_err(), is_cancelled);
+        assert_eq!(simulation.find_primary(HOME) == Some(target), !is_cancelled);
+    }
+}
+
+#[test]
+fn drain_finishes_without_a_link_to_the_only_target() {
+    let options = Options { partition_count: 16, zone_count: 3, ..Options::new(1, 6) };
+    let (mut simulation, drained) = (Simulation::new(options), ServerId(2));
+    simulation.run_for(Duration::from_secs(2));
+    assert_ne!(super::count_replicas(&simulation, drained).0, 0);
+    simulation.disconnect(drained, ServerId(5));
+    simulation.call_planner(PlannerRequest::SetDraining(drained, true)).unwrap();
+    simulation.run_for(Duration::from_secs(15));
+    for partition in simulation.list_partitions().into_iter().chain([PartitionId::SYSTEM]) {
+        let members = simulation.get_members(partition);
+        assert!(!members.contains(&drained), "partition {partition} is on {members:?}");
+    }
 }

@@ -160,3 +160,21 @@ fn unpinning_during_a_move_cancels_its_pin() {
     let partition = &simulation.fetch_cluster_status().partitions[0];
     assert_eq!((partition.primary, partition.is_pinned), (Some(target), false));
 }
+
+#[test]
+fn pin_keeps_the_present_primary_instead_of_an_earlier_migration_target() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
+    let target = simulation.get_members(HOME)[1];
+    simulation.migrate(HOME, target);
+    simulation.kill_server(target);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.start_server(target);
+    simulation.wait_until_healthy();
+    simulation.run_for(Duration::from_secs(2));
+    let primary = simulation.find_primary(HOME);
+    assert_ne!(primary, Some(target));
+    simulation.call_planner(PlannerRequest::SetPinned(HOME, true)).unwrap();
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!(simulation.find_primary(HOME), primary);
+}
