@@ -37,7 +37,7 @@ The window was 96 kB plus 100 MB/s for a round trip, which caps a link of 3 ms a
 The [earlier throttle](writes-outpace-move.md) made writes wait, and their queue grew. This one refuses at once (R56), after an image from each member has failed, and only for an operator's move.
 In the simulator, with writes at four times the link's rate, the move finishes, and every failure is `overloaded`.
 
-If only the primary's link is slow, a backup's image succeeds, the throttle never starts, and the handover times out. That is still open.
+If only the primary's link is slow, a backup's image succeeds, the throttle never starts, and the handover times out. So a cutover that times out [is repeated with the throttle](cutover-behind-a-slow-link.md).
 
 ## A diverged copy can become the primary
 

@@ -56,6 +56,8 @@ pub struct Replacement {
     /// Whether the learner may have copied a diverged member, and so needs a new image.
     was_learner_discarded: bool,
     may_throttle: bool,
+    /// Whether a cutover has timed out, and the next one follows throttled writes.
+    is_cutover_repeated: bool,
     throttle: Option<WriteThrottle>,
 }
 
@@ -119,6 +121,7 @@ impl MembershipChange {
             verification: None,
             was_learner_discarded: false,
             may_throttle,
+            is_cutover_repeated: false,
             throttle: None,
         });
         self.failure = None;
@@ -158,14 +161,32 @@ impl MembershipChange {
     /// Returns whether to refuse new work, so that a learner that is slower than the writes catches up (R56).
     #[inline]
     pub fn update_throttle(&mut self, tracker: &ProgressTracker, log: &ReplicatedLog) -> bool {
-        let Some(Replacement { added, may_throttle: true, throttle, .. }) = &mut self.replacement
+        let Some(Replacement { added, may_throttle: true, is_cutover_repeated, throttle, .. }) =
+            &mut self.replacement
         else {
             return false;
         };
         tracker.find_server(*added).is_some_and(|learner| {
-            learner.get_image_count() > MAX_IMAGE_COUNT
+            (learner.get_image_count() > MAX_IMAGE_COUNT || *is_cutover_repeated)
                 && throttle.get_or_insert(WriteThrottle::new(log)).update_credit(learner, log)
         })
+    }
+
+    /// Handles a failed handover to `successor`. If that was a cutover, the replacement rolls back, unless
+    /// the successor `is_live` and throttled writes may still let it keep up (R56).
+    pub fn handle_failed_handover(&mut self, successor: ServerId, is_live: bool) {
+        let Some(replacement) =
+            self.replacement.as_mut().filter(|running| running.added == successor)
+        else {
+            return;
+        };
+        if is_live && replacement.may_throttle && !replacement.is_cutover_repeated {
+            // The credit from an image says nothing about the link from the primary.
+            (replacement.is_cutover_repeated, replacement.throttle) = (true, None);
+        } else {
+            replacement.is_cancelled = true;
+            self.failure = Some(format!("server {successor} did not take over in time"));
+        }
     }
 
     /// Returns whether `configuration` names exactly the processes that hold a copy, and no change is

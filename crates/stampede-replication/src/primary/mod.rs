@@ -863,7 +863,7 @@ impl Primary {
         self.schedule.request_round();
     }
 
-    /// Resumes work if the successor has failed or is late. A migration then rolls back.
+    /// Resumes work if the successor has failed or is late.
     fn abandon_failed_handover(&mut self, partition: PartitionId, context: &mut Context<'_>) {
         let Some(handover) =
             self.handover.take_if(|handover| handover.is_failed(context.get_view()))
@@ -872,13 +872,8 @@ impl Primary {
         };
         context.record_mark(Mark::HandoverAbandoned);
         context.shared.changed_routes.push(partition);
-        let server = handover.successor.server;
-        if let Some(replacement) = &mut self.membership.replacement
-            && replacement.added == server
-        {
-            replacement.is_cancelled = true;
-            self.membership.failure = Some(format!("server {server} did not take over in time"));
-        }
+        let is_live = context.peers.is_live(handover.successor);
+        self.membership.handle_failed_handover(handover.successor.server, is_live);
     }
 
     /// Lets this primary replace the state of a follower that has applied the log up to `applied`, if

@@ -1,7 +1,7 @@
 //! One server loses each subset of its links at each step of a move (P4).
 
 use stampede_protocol::admin::PlannerRequest;
-use stampede_sim::{Direction, FAILOVER_LIMIT, NetworkOptions, Options, Simulation};
+use stampede_sim::{Direction, DiskCondition, FAILOVER_LIMIT, NetworkOptions, Options, Simulation};
 
 use crate::support::{HOME, create_cluster, create_deposit, to_millis};
 
@@ -123,4 +123,16 @@ fn target_without_a_reachable_quorum_parks_no_request() {
     assert_eq!(replica.iterate_servers().count(), SERVER_COUNT);
     assert!(!environment.inspect(replica).is_primary_changing());
     simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
+}
+
+/// A repeated cutover throttles the writes to the progress of its target, and this one makes none.
+#[test]
+fn commits_resume_in_time_when_the_disk_of_the_target_stalls_while_a_primary_moves() {
+    for step_index in 0.. {
+        let Some(mut simulation) = run_move_steps(MovedCopy::Primary, step_index) else { break };
+        let target = run_move_steps(MovedCopy::Primary, 0).unwrap().find_spare_server(HOME);
+        simulation.set_disk_condition(target, DiskCondition::Stalled);
+        let gap = simulation.measure_commit_gap(1, to_millis(5000));
+        assert!(gap <= FAILOVER_LIMIT, "step {step_index}: {gap:?}");
+    }
 }

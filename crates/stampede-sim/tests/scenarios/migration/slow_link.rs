@@ -113,9 +113,7 @@ fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_followers() 
     }
 }
 
-/// An expected failure: see docs/known-issues.md. About half of the seeds show it.
 #[test]
-#[should_panic(expected = "did not take over in time")]
 fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary() {
     for seed in 5..25 {
         let mut migration = create_migration_with_seed(seed);
