@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stampede_protocol::admin::layout::{AUTOMATIC_SCATTER_WIDTH, plan_cluster};
 use stampede_protocol::admin::snapshot::ClusterSnapshot;
+use stampede_protocol::admin::spread::WorkerAssignment;
 use stampede_protocol::admin::status::ClusterStatus;
 use stampede_protocol::admin::upgrade::UpgradeStatus;
 use stampede_protocol::admin::{
@@ -303,6 +304,16 @@ impl Client {
         is_pinned: bool,
     ) -> Result<(), Error> {
         self.change_placement(PlannerRequest::SetPinned(partition, is_pinned)).await
+    }
+
+    /// Gives partitions to workers of `server`, until it restarts.
+    pub async fn assign_workers(
+        &self,
+        server: ServerId,
+        assignment: WorkerAssignment,
+    ) -> Result<(), Error> {
+        let body = RequestBody::Server(ServerRequest::AssignWorkers(assignment));
+        self.call(Target::Server(server), &body).await.map(drop)
     }
 
     /// Starts or stops moving every copy off `server`. The status shows when it is drained.

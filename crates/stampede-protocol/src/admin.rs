@@ -44,6 +44,9 @@ pub enum ServerRequest {
     SetAddresses(Vec<ServerInfo>),
     /// Asks for the name in the server's `--seeds`, which a plan for this server must have.
     GetExpectedClusterName,
+    /// Moves partitions to these workers, to which they also return when cold, until the process ends.
+    /// Answered by a `Pong`.
+    AssignWorkers(spread::WorkerAssignment),
 }
 
 /// The answer to a [`ServerRequest`].

@@ -27,6 +27,9 @@ pub struct SpreadMove {
     pub is_copy: bool,
 }
 
+/// The worker index that one server is to use for each of some partitions.
+pub type WorkerAssignment = BTreeMap<PartitionId, u16>;
+
 /// The planned members of one partition, as indexes into [`ClusterStatus::servers`], the primary first.
 struct Placement {
     id: PartitionId,
@@ -35,20 +38,19 @@ struct Placement {
     is_movable: bool,
 }
 
-/// The expected load of each worker, by server index and worker index.
+/// The expected mean load of each server's workers, by server index.
 struct WorkerLoads<'a> {
     status: &'a ClusterStatus,
-    loads: Vec<Vec<f32>>,
+    loads: Vec<f32>,
 }
 
-/// Returns the moves that level the workers, if each partition takes a load in proportion to its value in
-/// `weights`. It prefers handovers to copies. Pinned partitions, and those that are not healthy, stay.
+/// Returns the moves that level the servers' load per worker, if each partition takes a load in proportion to its
+/// value in `weights`. It prefers handovers to copies. Pinned partitions, and those that are not healthy, stay.
 pub fn plan_spread(
     status: &ClusterStatus,
     weights: &BTreeMap<PartitionId, f32>,
 ) -> Vec<SpreadMove> {
-    let loads = status.servers.iter().map(|server| vec![0.0; server.worker_count.max(1).into()]);
-    let mut workers = WorkerLoads { status, loads: loads.collect() };
+    let mut workers = WorkerLoads { status, loads: vec![0.0; status.servers.len()] };
     let mut placements: Vec<_> =
         weights.iter().filter_map(|(&id, &weight)| Placement::new(status, id, weight)).collect();
     placements.sort_by(|first, second| second.weight.total_cmp(&first.weight));
@@ -63,6 +65,60 @@ pub fn plan_spread(
         Some(SpreadMove { partition: *id, from, to, is_copy: !present.replicas.contains(&to) })
     });
     moves.collect()
+}
+
+/// Returns the workers that level the primaries of the partitions in `weights` within each server. The
+/// followers use the primary's worker index, to which its replication traffic arrives.
+pub fn plan_workers(
+    status: &ClusterStatus,
+    weights: &BTreeMap<PartitionId, f32>,
+) -> BTreeMap<ServerId, WorkerAssignment> {
+    let partition_count = status.partitions.len() as u16;
+    let get_worker_count = |index: usize| status.servers[index].worker_count.max(1);
+    let get_default_owner =
+        |id, index: usize| compute_default_owner(id, partition_count, get_worker_count(index));
+    let mut placements: Vec<_> =
+        weights.iter().filter_map(|(&id, &weight)| Placement::new(status, id, weight)).collect();
+    placements.sort_by(|first, second| {
+        (first.members[0].cmp(&second.members[0])).then(second.weight.total_cmp(&first.weight))
+    });
+    let mut assignments = BTreeMap::<_, WorkerAssignment>::new();
+    for group in placements.chunk_by(|first, second| first.members[0] == second.members[0]) {
+        let primary = group[0].members[0];
+        let mut owners =
+            Vec::from_iter(group.iter().map(|placement| get_default_owner(placement.id, primary)));
+        level_workers(group, &mut owners, get_worker_count(primary));
+        for (Placement { id, members, .. }, owner) in group.iter().zip(owners) {
+            for &member in members {
+                let is_alike = get_worker_count(member) == get_worker_count(primary);
+                let worker_index = if is_alike { owner } else { get_default_owner(*id, member) };
+                assignments.entry(status.servers[member].id).or_default().insert(*id, worker_index);
+            }
+        }
+    }
+    assignments
+}
+
+/// Changes the `owners` of `placements` only where that gains, because each change costs requests a hop.
+fn level_workers(placements: &[Placement], owners: &mut [u16], worker_count: u16) {
+    let mut loads = vec![0.0_f32; worker_count.into()];
+    for (placement, &owner) in placements.iter().zip(&*owners) {
+        loads[usize::from(owner)] += placement.weight;
+    }
+    let mut has_moved = true;
+    while std::mem::take(&mut has_moved) {
+        for (Placement { weight, .. }, owner) in placements.iter().zip(&mut *owners) {
+            let source = usize::from(*owner);
+            let idlest = (0..loads.len()).min_by(|&a, &b| loads[a].total_cmp(&loads[b]));
+            if let Some(target) = idlest
+                && loads[target] + weight < MAX_HANDOVER_SHARE * loads[source]
+            {
+                loads[source] -= weight;
+                loads[target] += weight;
+                (*owner, has_moved) = (target as u16, true);
+            }
+        }
+    }
 }
 
 impl Placement {
@@ -103,11 +159,15 @@ impl WorkerLoads<'_> {
         // Reversed, so that the heaviest partition of the busiest worker is the last maximum.
         let mut remaining = Vec::from_iter(placements.iter_mut().rev());
         while let Some((index, _)) = (remaining.iter())
-            .map(|placement| self.get_load(placement.members[0], placement.id))
+            .map(|placement| self.loads[placement.members[0]])
             .enumerate()
             .max_by(|(_, first), (_, second)| first.total_cmp(second))
         {
             let placement = remaining.remove(index);
+            // The partition can have a worker of its server almost to itself.
+            if placement.weight >= MAX_COPY_SHARE * self.loads[placement.members[0]] {
+                continue;
+            }
             let others = (0..servers.len()).filter(|index| {
                 !placement.members.contains(index) && !servers[*index].is_out_of_memory
             });
@@ -133,13 +193,11 @@ impl WorkerLoads<'_> {
         added_load: f32,
         max_share: f32,
     ) -> Option<usize> {
-        let get_load = |index: usize| self.get_load(index, placement.id);
+        let compute_load = |index| self.loads[index] + added_load / self.count_workers(index);
         candidates
             .filter(|&index| self.status.servers[index].state == ServerState::Up)
-            .min_by(|&first, &second| get_load(first).total_cmp(&get_load(second)))
-            .filter(|&index| {
-                get_load(index) + added_load < max_share * get_load(placement.members[0])
-            })
+            .min_by(|&first, &second| compute_load(first).total_cmp(&compute_load(second)))
+            .filter(|&index| compute_load(index) < max_share * self.loads[placement.members[0]])
     }
 
     fn move_primary(&mut self, placement: &mut Placement, removed: usize, target: usize) {
@@ -152,17 +210,12 @@ impl WorkerLoads<'_> {
     fn add_load(&mut self, placement: &Placement, sign: f32) {
         for (position, &server_index) in placement.members.iter().enumerate() {
             let share = if position == 0 { 1.0 } else { TYPICAL_FOLLOWER_SHARE };
-            let worker_index = self.find_owner(server_index, placement.id);
-            self.loads[server_index][worker_index] += sign * share * placement.weight;
+            self.loads[server_index] +=
+                sign * share * placement.weight / self.count_workers(server_index);
         }
     }
 
-    fn get_load(&self, server_index: usize, id: PartitionId) -> f32 {
-        self.loads[server_index][self.find_owner(server_index, id)]
-    }
-
-    fn find_owner(&self, server_index: usize, id: PartitionId) -> usize {
-        let worker_count = self.status.servers[server_index].worker_count;
-        compute_default_owner(id, self.status.partitions.len() as u16, worker_count).into()
+    fn count_workers(&self, server_index: usize) -> f32 {
+        self.status.servers[server_index].worker_count.max(1).into()
     }
 }

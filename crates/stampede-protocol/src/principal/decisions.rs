@@ -81,6 +81,7 @@ fn decide_request(body: &RequestBody) -> &'static [Grant] {
             | ServerRequest::GetPlan
             | ServerRequest::AdvanceClientGeneration(_)
             | ServerRequest::SetAddresses(_)
+            | ServerRequest::AssignWorkers(_)
             | ServerRequest::GetExpectedClusterName => ONLY_ADMIN,
         },
         RequestBody::Planner(request) => match request {

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stampede_client::Target;
 use stampede_protocol::Transaction;
-use stampede_protocol::admin::PlannerRequest;
-use stampede_protocol::admin::spread::plan_spread;
+use stampede_protocol::admin::spread::{plan_spread, plan_workers};
+use stampede_protocol::admin::{PlannerRequest, ServerRequest};
+use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_sim::{Options, Simulation};
 
@@ -126,6 +128,32 @@ fn sale_on_spread_partitions_is_never_slow_and_needs_no_move() {
     simulation.run_for(Duration::from_secs(1));
     assert_eq!(plan_spread(&simulation.fetch_cluster_status(), &weights), []);
     assert_eq!(run_reads(&mut simulation, &hot, 4.5, Duration::from_secs(1)), Duration::ZERO);
+}
+
+#[test]
+fn spread_gives_each_worker_one_partition_whatever_their_default_workers() {
+    for ids in [[0, 1, 2, 3, 4, 5], [0, 3, 6, 9, 12, 13]] {
+        let (mut simulation, hot) = (create_cluster(3, 2), ids.map(PartitionId));
+        simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
+        let weights = hot.iter().map(|&partition| (partition, 1.0)).collect();
+        let moves = plan_spread(&simulation.fetch_cluster_status(), &weights);
+        moves.iter().for_each(|step| simulation.migrate(step.partition, step.to));
+        for (server, mut assignment) in plan_workers(&simulation.fetch_cluster_status(), &weights) {
+            // An unknown worker and an unknown partition.
+            assignment.extend([(PartitionId(23), 2), (PartitionId(24), 0)]);
+            let request = RequestBody::Server(ServerRequest::AssignWorkers(assignment));
+            simulation.call(Target::Server(server), &request).unwrap();
+        }
+        // A partition that moves for load returns to its default worker after 30 s.
+        simulation.run_for(Duration::from_secs(35));
+        let servers = simulation.list_servers().into_iter();
+        let workers = servers.flat_map(|server| simulation.iterate_workers(server));
+        let counts = Vec::from_iter(workers.map(|worker| {
+            let primaries = worker.iterate_replicas().filter(|replica| replica.is_primary());
+            primaries.filter(|replica| hot.contains(&replica.get_partition())).count()
+        }));
+        assert_eq!(counts, [1; 6], "partitions {ids:?}");
+    }
 }
 
 #[test]

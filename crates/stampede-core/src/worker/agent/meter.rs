@@ -7,6 +7,7 @@ use std::time::Duration;
 use stampede_base::Turn;
 use stampede_placement::{is_hot, is_slow_under_load};
 use stampede_protocol::admin::activity::Activity;
+use stampede_protocol::admin::spread::WorkerAssignment;
 use stampede_protocol::control::{PartitionLoad, WorkerLoad, WorkerReport};
 use stampede_protocol::feed::FeedBacklog;
 use stampede_protocol::id::{LogIndex, PartitionId};
@@ -25,7 +26,7 @@ use crate::worker::{Partition, PartitionTable};
 const FOLLOWER_ENTRY_COST: f32 = 0.3;
 /// The largest number of in-doubt rows in one worker's report.
 const MAX_IN_DOUBT_ROW_COUNT: usize = 20;
-/// A partition returns to its default worker once it has not been hot for this long.
+/// A partition returns to its assigned or default worker once it has not been hot for this long.
 const COLD_DURATION: Duration = Duration::from_secs(30);
 
 /// The counters of one partition at its last sample. It moves between workers with the partition.
@@ -112,6 +113,8 @@ pub(super) struct WorkerMeter {
     /// The integral of the network delay over the time from `sampled_at` to `observed_at`, in µs².
     network_delay_integral: u64,
     observed_at: Timestamp,
+    /// The workers that an operator has chosen instead of the default ones.
+    assigned_workers: WorkerAssignment,
 }
 
 impl WorkerMeter {
@@ -125,6 +128,24 @@ impl WorkerMeter {
             next_alert_at: now,
             network_delay_integral: 0,
             observed_at: now,
+            assigned_workers: WorkerAssignment::new(),
+        }
+    }
+
+    /// Records `assignment`, and moves the partitions of this worker. One that cannot move now follows
+    /// at a later sample. Unknown partitions and workers are ignored.
+    pub fn assign_workers(
+        &mut self,
+        AgentContext { environment, partitions, engine }: &mut AgentContext<'_>,
+        assignment: &WorkerAssignment,
+    ) {
+        for (&id, &worker_index) in assignment {
+            if environment.outbox.owners.get_owner(id).is_some()
+                && worker_index < environment.view.info.worker_count
+            {
+                self.assigned_workers.insert(id, worker_index);
+                partitions.move_to_worker(id, worker_index, environment, engine);
+            }
         }
     }
 
@@ -211,19 +232,15 @@ impl WorkerMeter {
                 service.add_feed_backlogs(feed_backlogs);
             }
             let id = replica.get_partition();
-            if environment.outbox.owners.get_move_count(id) > 0
-                && now - meter.last_hot_at > COLD_DURATION
-            {
-                returning.push(id);
+            let owners = &environment.outbox.owners;
+            let worker_index = (self.assigned_workers.get(&id).copied())
+                .or_else(|| (owners.get_move_count(id) > 0).then(|| owners.get_default_owner(id)));
+            if now - meter.last_hot_at > COLD_DURATION {
+                returning.extend(worker_index.map(|worker_index| (id, worker_index)));
             }
         }
-        for id in returning {
-            partitions.move_to_worker(
-                id,
-                environment.outbox.owners.get_default_owner(id),
-                environment,
-                engine,
-            );
+        for (id, worker_index) in returning {
+            partitions.move_to_worker(id, worker_index, environment, engine);
         }
     }
 

@@ -14,6 +14,7 @@ mod table;
 
 use std::sync::Arc;
 
+use stampede_protocol::admin::spread::WorkerAssignment;
 use stampede_protocol::admin::{ClusterPlan, ServerRequest, ServerResponse};
 use stampede_protocol::client::ResponseBody;
 use stampede_protocol::cluster_version::ClusterVersion;
@@ -60,6 +61,8 @@ pub(crate) enum AgentEvent {
     FullFeeds(Vec<FeedId>),
     /// To the owner of the partition: give it to the worker with this index.
     MoveToWorker(PartitionId, u16),
+    /// To every worker: see [`ServerRequest::AssignWorkers`].
+    AssignWorkers(Arc<WorkerAssignment>),
     /// To [`REPORTING_WORKER`].
     Reporter(Box<ReporterEvent>),
 }
@@ -185,6 +188,9 @@ impl Agent {
                     context.engine,
                 );
             }
+            AgentEvent::AssignWorkers(assignment) => {
+                self.meter.assign_workers(context, &assignment)
+            }
             AgentEvent::Reporter(event) => self.handle_reporter_event(context, *event),
         }
     }
@@ -301,6 +307,17 @@ impl Agent {
                 addresses::adopt_addresses(servers, environment);
                 let body = ResponseBody::Pong(environment.view.client_generation);
                 environment.outbox.respond(client, PartitionId::NONE, request_id, body);
+            }
+            ReporterEvent::Request(
+                client,
+                request_id,
+                ServerRequest::AssignWorkers(assignment),
+            ) => {
+                let body = ResponseBody::Pong(environment.view.client_generation);
+                environment.outbox.respond(client, PartitionId::NONE, request_id, body);
+                let event = AgentEvent::AssignWorkers(Arc::new(assignment));
+                broadcast_event(environment, &event);
+                self.handle_event(context, event);
             }
             ReporterEvent::Message(sender, message) => {
                 let has_recovered_route = matches!(&message,

@@ -11,9 +11,10 @@ use anyhow::Context;
 use clap::{ArgGroup, Args};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
+use stampede_client::Client;
 use stampede_import::decode_text;
-use stampede_protocol::admin::spread::{SpreadMove, plan_spread};
-use stampede_protocol::admin::status::PartitionState;
+use stampede_protocol::admin::spread::{SpreadMove, plan_spread, plan_workers};
+use stampede_protocol::admin::status::{PartitionState, ServerState};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_KEY_BYTES;
@@ -68,7 +69,11 @@ pub(super) async fn spread_keys(arguments: Arguments) -> anyhow::Result<()> {
         let bar = &create_progress_bar("moving", Some(moves.len() as u64));
         let timeout = Duration::from_secs(arguments.timeout.into());
         let execute_move = async |step: &SpreadMove| {
-            client.migrate_partition(step.partition, step.to, timeout).await.map(|()| bar.inc(1))
+            let result = match arguments.pin {
+                true => client.migrate_and_pin_partition(step.partition, step.to, timeout).await,
+                false => client.migrate_partition(step.partition, step.to, timeout).await,
+            };
+            result.map(|()| bar.inc(1))
         };
         (stream::iter(&moves).map(Ok).try_for_each_concurrent(CONCURRENT_MOVE_COUNT, execute_move))
             .await
@@ -79,6 +84,7 @@ pub(super) async fn spread_keys(arguments: Arguments) -> anyhow::Result<()> {
                 client.set_partition_pinned(id, true)
             })
             .await?;
+        assign_workers(client, &weights).await?;
     }
     let skipped = Vec::from_iter(weights.keys().filter(|id| {
         let partition = &status.partitions[usize::from(id.0)];
@@ -101,6 +107,30 @@ pub(super) async fn spread_keys(arguments: Arguments) -> anyhow::Result<()> {
         if arguments.dry_run { "would move" } else { "moved" },
         skipped.len(),
     ))
+}
+
+/// Spreads the partitions in `weights` over the workers of their present servers.
+async fn assign_workers(
+    client: &Client,
+    weights: &BTreeMap<PartitionId, f32>,
+) -> anyhow::Result<()> {
+    let status = client.get_cluster_status().await?;
+    let mut assignments = plan_workers(&status, weights);
+    let servers = (status.servers.iter())
+        .filter(|server| server.state != ServerState::Down && server.worker_count > 1);
+    let requests = servers.filter_map(|server| Some((server.id, assignments.remove(&server.id)?)));
+    let send_request = async |(id, assignment)| match client.assign_workers(id, assignment).await {
+        Err(error) if error.code == ErrorCode::InvalidRequest => {
+            eprintln!(
+                "warning: server {id} runs an earlier release, and keeps its default workers"
+            );
+            Ok(())
+        }
+        result => result.with_context(|| {
+            format!("server {id} has not assigned its workers; repeat the command to continue")
+        }),
+    };
+    stream::iter(requests).map(Ok).try_for_each_concurrent(CONCURRENT_PIN_COUNT, send_request).await
 }
 
 /// Passes each line of `path` that is not empty to `add_key`. A line ends with LF, CR or both.
