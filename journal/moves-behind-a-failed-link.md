@@ -23,7 +23,8 @@ servers without a common partition do not watch each other.
 
 **Test.** `drain_finishes_without_a_link_to_the_only_target`, which failed before.
 
-**Cost.** One more handover for each remaining primary of such a server. If the failed link joins the only target and a primary that stays, the move is still repeated until the link returns.
+**Cost.** One more handover for each remaining primary of such a server. If the failed link joins the only target and a primary that stays, the move is still repeated until the link returns, and so is a repair
+(`drain_finishes_without_a_link_from_a_remaining_primary_to_the_only_target`, an expected failure). A handover would let it finish, but leave two members without a link, so it was not built.
 
 ## A blocked drain showed no reason
 

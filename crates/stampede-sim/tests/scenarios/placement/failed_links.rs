@@ -210,3 +210,21 @@ fn drain_finishes_without_a_link_to_the_only_target() {
         assert!(!members.contains(&drained), "partition {partition} is on {members:?}");
     }
 }
+
+/// An open bug: see `journal/moves-behind-a-failed-link.md`.
+#[test]
+#[should_panic(expected = "the drain has not finished")]
+fn drain_finishes_without_a_link_from_a_remaining_primary_to_the_only_target() {
+    let mut simulation = create_cluster(Options { zone_count: 3, ..Options::new(1, 6) });
+    let (primary, drained, target) = (ServerId(1), ServerId(2), ServerId(5));
+    simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
+    for server in [ServerId(3), drained, primary] {
+        simulation.migrate(HOME, server);
+    }
+    simulation.disconnect(primary, target);
+    simulation.call_planner(PlannerRequest::SetDraining(drained, true)).unwrap();
+    simulation.run_for(Duration::from_secs(30));
+    let status = simulation.fetch_cluster_status();
+    let replicas = &status.partitions[0].replicas;
+    assert!(!replicas.contains(&drained), "the drain has not finished: {replicas:?}");
+}
