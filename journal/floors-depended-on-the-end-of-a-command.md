@@ -37,11 +37,13 @@ machine refuse all UUIDs for as long as it errs.
 
 **Found by** a model tester of the captures, with a backup of 0.2.0 whose commit times were an hour ahead. One clock that was as far ahead was the only one that counted, so the restored cluster refused all new UUIDs for an hour.
 
-**Fix.** If that clock is a server's, and the command and another server contradict it, the command fails before it opens a partition. Ignoring the clock would be wrong when it is the only correct one, because a lower floor commits keys twice.
-The test is `one_server_clock_does_not_decide_against_all_others`.
+A second tester showed the same for `recover`. The first fix refused that clock only if the command contradicted it, so it still decided when the command ran on its machine. There it counted twice, and
+also won the median of four clocks when the commit times were correct.
 
-**Cost.** A restore, promotion or recovery then waits for an operator to correct the clocks.
+**Fix.** Two servers must have reached the time within 6 s, and two must not have passed it. The command may share a server's clock, so it confirms only a single server. Otherwise the command fails before it opens
+a partition, and prints each clock. Ignoring the clock would be wrong when it is the only correct one, because a lower floor commits keys twice.
 
-**Remains.** If the command itself runs on that machine, its clock still decides (`reproductions/anomalies/one_fast_clock_sets_restore_floor.py`). A correct command beside servers that are behind gives the same input, and
-must succeed so far. A refusal of both has not been tried.
-A model tester showed the same for `recover` (`reproductions/anomalies/one_fast_clock_sets_recovery_floor.py`). On another machine it refuses, and succeeds when it is repeated with correct clocks.
+**Tests.** `one_machine_does_not_decide_against_another`, `reproductions/anomalies/one_fast_clock_sets_restore_floor.py` and `one_fast_clock_sets_recovery_floor.py`.
+`clock_that_two_servers_have_adopted_counts_once_for_the_floor_of_a_command` now expects the refusal, and then checks the same floor. In `lost_uuid_never_commits_after_a_promotion_with_slow_clocks_...`, the clocks now fall behind after the command has read them.
+
+**Cost.** A restore, promotion, recovery or import waits for an operator to correct the clocks if only two servers answer and they differ by over 6 s, or if most are behind the data's last commit. A correct command used to decide both cases.

@@ -13,6 +13,8 @@ use crate::cluster::{inspect_replica, run_with_timeout};
 const MAX_SERVER_COUNT: usize = 64;
 /// The timeout starts with this number of clocks, which outvote a wrong one.
 const MIN_CLOCK_COUNT: usize = 3;
+/// The number of machines that must have reached a time, and that must not have passed it.
+const MIN_WITNESS_COUNT: usize = 2;
 /// Exceeds the lead that a client's timestamp, or the ceiling of a crashed server, can give a commit time.
 const MAX_COMMIT_TIME_LEAD: Duration = Duration::from_secs(6);
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,33 +42,41 @@ pub(crate) async fn fetch_median_time(
     let now = runtime.read_clock();
     let times =
         samples.into_iter().map(|(unix_time, receive_time)| unix_time + (now - receive_time));
-    let times = Vec::from_iter(times);
-    check_server_clock_lead(times[0], &times[1..], source_time)?;
-    Ok(select_median_time(times, source_time))
+    choose_confirmed_time(times.collect(), source_time)
 }
 
-/// Fails if one of `server_times` would decide alone, because only it has reached `source_time`. If that clock is wrong,
-/// the floor would refuse all new UUIDs. If the others are, a lower floor would commit UUIDs twice.
-fn check_server_clock_lead(
-    own_time: Duration,
-    server_times: &[Duration],
-    source_time: Duration,
-) -> Result<(), Error> {
-    let (plausible_times, earlier_times): (Vec<Duration>, Vec<Duration>) =
-        server_times.iter().partition(|&&time| is_plausible_time(time, source_time));
-    let (&[time], Some(&earlier_time)) = (&plausible_times[..], earlier_times.iter().max()) else {
-        return Ok(());
+/// Returns the median of `times`, which are the clock of this process and then those of the servers.
+///
+/// It fails unless two machines confirm that time. One that is ahead would refuse all new UUIDs, and one that is behind
+/// would commit UUIDs twice. This process may run on a server's machine, so it confirms only a single server.
+fn choose_confirmed_time(times: Vec<Duration>, source_time: Duration) -> Result<Duration, Error> {
+    let server_times = &times[1..];
+    let witness_times = if server_times.len() < MIN_WITNESS_COUNT { &times } else { server_times };
+    let is_confirmed = |&time: &Duration| {
+        let later_times = witness_times.iter().filter(|&&other| is_plausible_time(other, time));
+        let earlier_times = witness_times.iter().filter(|&&other| is_plausible_time(time, other));
+        later_times.count().min(earlier_times.count()) >= MIN_WITNESS_COUNT.min(witness_times.len())
     };
-    let lead = time.saturating_sub(earlier_time.max(own_time));
-    if is_plausible_time(own_time, source_time) || lead <= MAX_COMMIT_TIME_LEAD {
-        return Ok(());
-    }
-    let message = format!(
-        "the wall clock of one server is {} s ahead of this machine and of the other servers, and only it has reached \
-         the last commit time of the data; correct the wrong clocks, and repeat the command",
-        lead.as_secs()
-    );
-    Err(Error::new(ErrorCode::InvalidRequest, message))
+    let median = select_median_time(times.clone(), source_time);
+    // If this process and one server share a wrong clock, the other servers outvote it.
+    let server_median = Some(select_median_time(witness_times.to_vec(), source_time))
+        .filter(|&time| is_plausible_time(time, source_time));
+    [Some(median), server_median].into_iter().flatten().find(is_confirmed).ok_or_else(|| {
+        let format_offset = |time: &Duration| {
+            format!("{:+.0} s", time.as_secs_f64() - times[0].as_secs_f64())
+        };
+        let message = format!(
+            "no two servers confirm the time that would date the idempotency keys: relative to this machine, \
+             their wall clocks are at {}{}; correct the wrong clocks, and repeat the command",
+            Vec::from_iter(server_times.iter().map(format_offset)).join(", "),
+            if source_time.is_zero() {
+                String::new()
+            } else {
+                format!(", and the last commit of the data is at {}", format_offset(&source_time))
+            }
+        );
+        Error::new(ErrorCode::InvalidRequest, message)
+    })
 }
 
 /// A clock before `source_time` is wrong, however many agree with it. If all are, `source_time` is wrong instead.
@@ -87,23 +97,33 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_server_clock_does_not_decide_against_all_others() {
-        for (own_time, server_times, source_time, is_refused) in [
-            (100, &[100, 900, 100][..], 890, true),
-            (100, &[900, 100], 890, true),
-            (100, &[100, 900, 100], 90, false),
-            (100, &[100, 900, 100], 1000, false),
-            (900, &[100, 900, 100], 890, false),
-            (100, &[900, 900, 100], 890, false),
-            (100, &[100, 101, 100], 107, false),
-            (100, &[900], 890, false),
+    fn one_machine_does_not_decide_against_another() {
+        for (times, source_time, expected_time) in [
+            (&[100, 100, 900, 100][..], 890, None),
+            (&[100, 900, 100], 890, None),
+            (&[100, 100, 900, 100], 90, Some(100)),
+            (&[100, 100, 900, 100], 1000, Some(100)),
+            (&[100, 900, 900, 100], 890, Some(900)),
+            (&[100, 100, 101, 100], 107, Some(101)),
+            (&[100], 890, Some(100)),
+            (&[100, 101], 90, Some(101)),
+            (&[100, 900], 890, None),
+            // The command may run on the machine of the server that agrees with it.
+            (&[900, 100, 900, 100], 890, None),
+            (&[900, 100, 900, 100], 90, Some(100)),
+            (&[900, 100, 900, 100], 1000, None),
+            (&[900, 900, 100], 90, None),
+            (&[100, 900, 100], 90, None),
+            (&[900, 100, 100, 100], 890, None),
+            (&[900, 100, 100, 100], 90, Some(100)),
         ] {
-            let result = check_server_clock_lead(
-                Duration::from_secs(own_time),
-                &Vec::from_iter(server_times.iter().copied().map(Duration::from_secs)),
-                Duration::from_secs(source_time),
+            let durations = Vec::from_iter(times.iter().copied().map(Duration::from_secs));
+            let time = choose_confirmed_time(durations, Duration::from_secs(source_time));
+            assert_eq!(
+                time.ok().map(|time| time.as_secs()),
+                expected_time,
+                "{times:?}, {source_time}"
             );
-            assert_eq!(result.is_err(), is_refused, "{own_time}, {server_times:?}, {source_time}");
         }
     }
 

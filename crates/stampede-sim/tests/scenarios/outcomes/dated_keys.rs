@@ -582,11 +582,17 @@ fn clock_that_two_servers_have_adopted_counts_once_for_the_floor_of_a_command() 
     }
     simulation.run_for(2 * SECOND);
     let key = create_uuid_key(&mut simulation);
-    let ticket = simulation.start_client_call(0, async |client| {
-        stampede_backup::record_key_loss(&client, [HOME].into_iter()).await
-    });
-    simulation.wait_for_client_call(ticket).unwrap();
+    let record_key_loss = |simulation: &mut Simulation| {
+        let ticket = simulation.start_client_call(0, async |client| {
+            stampede_backup::record_key_loss(&client, [HOME].into_iter()).await
+        });
+        simulation.wait_for_client_call(ticket)
+    };
+    // The command may run on either machine, so its clock decides nothing.
+    let error = record_key_loss(&mut simulation).unwrap_err();
+    assert!(format!("{error:?}").contains("correct the wrong clocks"), "{error:?}");
     simulation.step_wall_clock(slow, 0);
     simulation.run_for(2 * SECOND);
+    record_key_loss(&mut simulation).unwrap();
     assert_expired(&mut simulation, &key);
 }

@@ -47,19 +47,18 @@ fn lost_uuid_never_commits_after_a_promotion_with_slow_clocks_that_ends_at_the_o
         }
         simulation.run_for(to_millis(2000));
     };
-    set_clocks(standby, -3_600_000_000);
-    let floor_count = intercept(standby, Verdict::Drop, |message| {
-        matches!(
-            message.body,
-            Body::Request(Request {
-                body: RequestBody::Transaction(TransactionRequest::RaiseKeyFloor(_)),
-                ..
-            })
-        )
+    // The clocks fall behind once the command has chosen its time. Its last steps then refuse them.
+    let open_count = intercept(standby, Verdict::Hold, |message| {
+        matches!(get_standby_request(message), Some(StandbyRequest::Open(_)))
     });
-    start_promotion(standby);
+    let ticket = start_promotion(standby);
     // The servers learn the new generation only with their next report, which can take a second.
-    standby.wait_until("the command raises a floor", |_| floor_count.get() > 0);
+    standby.wait_until("the command opens a partition", |_| open_count.get() > 0);
+    set_clocks(standby, -3_600_000_000);
+    standby.clear_filter();
+    standby.release_held_messages();
+    let error = standby.wait_for_client_call(ticket).unwrap_err();
+    assert!(format!("{error:?}").contains("correct the wrong clocks"), "{error:?}");
     set_clocks(standby, 0);
     standby.restart_client(1, 0);
     assert_eq!(execute_deposit(standby, &key), Err(ErrorCode::KeyExpired));
