@@ -29,6 +29,10 @@ const LOSSY_SKIPPED_COUNT: u64 = 1 << 39;
 /// The entries of 2.8 years, or seven lossy recoveries. Through a chain of 400 restores, versions stay
 /// below 2^53, so that every JSON parser reads them exactly.
 const RESTORE_SKIPPED_COUNT: u64 = 1 << 43;
+/// Only a log that has skipped to a clock is above this, which is the year 2005.
+const MIN_CLOCK_US: u64 = 1 << 50;
+/// Exceeds the lead of a log over the wall clock after twelve lossy recoveries.
+const RECOVERED_CLOCK_OFFSET: u64 = 1 << 44;
 /// Separates commands whose clocks show the same time.
 const MAX_CLOCK_JITTER_US: u64 = 1 << 18;
 /// The year 2112. A later clock is wrong, and would use up the versions.
@@ -123,6 +127,10 @@ pub fn choose_first_index(
     unix_time: Duration,
     rng: &mut impl Rng,
 ) -> LogIndex {
+    // A lossy recovery puts a log that was never restored ahead of the wall clock, so it needs a later version clock.
+    let is_recovered = version_clock_offset == 0 && known_index >= MIN_CLOCK_US;
+    let min_index =
+        if is_recovered { read_version_clock(RECOVERED_CLOCK_OFFSET, unix_time) } else { 0 };
     // A version clock orders the restores of all backups of its cluster. If the log has none, or is ahead of it,
     // the age of the backup orders the restores of this one.
     let is_below_clock = version_clock_offset != 0
@@ -134,6 +142,7 @@ pub fn choose_first_index(
     let skipped_count = RESTORE_SKIPPED_COUNT + rng.random_range(0..MAX_CLOCK_JITTER_US);
     base_index
         .max(read_version_clock(version_clock_offset, unix_time))
+        .max(min_index)
         .saturating_add(skipped_count)
 }
 
@@ -276,6 +285,27 @@ mod tests {
         let unix_time = new_time + DATA_LOSS_INTERVAL;
         let index = choose_first_index(first_index + 2000, offset, new_time, unix_time, rng);
         assert!(index >= earlier_index + MIN_DATA_LOSS_INDEX_GAP, "{earlier_index}, {index}");
+    }
+
+    /// A late fence, or a newer backup, dates the same log later than the earlier command did.
+    #[test]
+    fn later_continuation_of_a_recovered_log_is_higher_whatever_dates_its_end() {
+        let (mut known_index, rng) = (50, &mut SmallRng::seed_from_u64(1));
+        for recovery_count in 1..=12 {
+            known_index = skip_indexes(known_index, LOSSY_SKIPPED_COUNT, BACKUP_TIME, rng);
+            for days in [0, 10, 100, 1000] {
+                let cut_time = BACKUP_TIME + Duration::from_hours(24 * days);
+                let promotion_time = cut_time + Duration::from_hours(1);
+                let earlier_index =
+                    choose_first_index(known_index, 0, cut_time, promotion_time, rng);
+                let fence_time = promotion_time + DATA_LOSS_INTERVAL;
+                let index = choose_first_index(known_index, 0, fence_time, fence_time, rng);
+                assert!(
+                    index >= earlier_index + MIN_DATA_LOSS_INDEX_GAP,
+                    "recovery_count {recovery_count}, days {days}"
+                );
+            }
+        }
     }
 
     #[test]
