@@ -10,4 +10,14 @@ Once the time of the step had passed, `restore --until` succeeded and lacked 20 
 **Test.** `past_lead_that_the_clock_of_the_storage_shared_is_detected`.
 
 **Cost and limits.** A restore to a time lists the manifests of up to two chains, about 90 requests each on S3. If the storage's clock was behind for a while, the times that it repeated need `--commit-time`.
-A lead that has passed stays undetected if the modification times were lost, or if neither chain stored a manifest between the correction and the requested time.
+A lead that has passed stays undetected if neither chain stored a manifest between the correction and the requested time.
+
+## Copies without modification times
+
+**Found by** reading the code. In a plain copy of the backup, the same restore still omitted the commits. In a copy from an archive that resets all times to 1970, it refused every time.
+
+**Fix.** Each manifest ends with the wall clock of its writer, which 0.2.0 ignores. The check uses those times if the modification time is over 5 s from both the manifest's cut and that clock. It ignores a modification time that is over a year before the cut.
+The test is `past_lead_is_detected_in_a_copy_without_modification_times`.
+
+**Cost and limits.** For such a copy, the restore reads the later manifests of up to two chains, and a writer whose clock was behind makes it need `--commit-time`. Manifests of 0.2.0 have no such time.
+A copy that was made within 5 s of the cut's time passes for the original.

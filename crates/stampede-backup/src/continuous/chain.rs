@@ -285,6 +285,7 @@ impl ChainWriter {
             min_timestamp: position.min_timestamp,
             positions: (0..).zip(position.partitions.iter().copied()).filter(is_listed).collect(),
             entries: Some(entries),
+            unix_time: Some(crate::file::get_unix_time()),
         };
         // A manifest does not wait behind the changes of the next one.
         let output = ChainOutput { upload_limit: Arc::default(), ..self.output.clone() };

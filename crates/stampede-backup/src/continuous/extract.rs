@@ -16,13 +16,17 @@ use super::contiguity::{EntryTracker, LegacyGapDetector, UnprovenEntries};
 use super::format_time;
 use super::head::check_head;
 use super::location::{Chain, Location, Marker, create_damage_error};
-use super::manifest::{read_cluster_id, read_manifest, read_manifests};
+use super::manifest::{find_earliest_writer_time, read_cluster_id, read_manifest, read_manifests};
 use crate::assembler::FileAssembler;
 use crate::capture::{CaptureEvent, Cut};
 use crate::file::get_unix_time;
 use crate::{BackupError, ReportProgress};
 
 const DOWNLOAD_CONCURRENCY: usize = 32;
+/// A modification time that is further from both times in its manifest may be that of a copy.
+const MAX_UPLOAD_DELAY: Duration = Duration::from_secs(5);
+/// A modification time that precedes a cut by more was reset, as by an archive without times.
+const MAX_STORAGE_CLOCK_LAG: Duration = Duration::from_hours(365 * 24);
 
 /// The path and the checksum of an object.
 type ObjectName = (Path, u64);
@@ -222,9 +226,21 @@ async fn check_commit_clock_lead(
     cut: CommitTimestamp,
 ) -> Result<(), BackupError> {
     // The clock of the storage may have been ahead too. The manifests from after its correction then show that.
-    let stored_time =
-        location.find_earliest_manifest_time(chain, sequence).await?.min(get_unix_time());
-    match Duration::from_nanos(cut.0).saturating_sub(stored_time) {
+    let modification_time = location.find_earliest_manifest_time(chain, sequence).await?;
+    let (cut_time, mut stored_time) = (Duration::from_nanos(cut.0), get_unix_time());
+    if modification_time + MAX_STORAGE_CLOCK_LAG > cut_time {
+        stored_time = stored_time.min(modification_time);
+    }
+    let manifest = read_manifest(location, chain, sequence).await?;
+    let own_cut_time = manifest.cut.map(|(cut, _)| Duration::from_nanos(cut.timestamp.0));
+    let is_time_preserved = (own_cut_time.into_iter().chain(manifest.unix_time))
+        .any(|time| time.abs_diff(modification_time) <= MAX_UPLOAD_DELAY);
+    if !is_time_preserved
+        && let Some(writer_time) = find_earliest_writer_time(location, chain, sequence).await?
+    {
+        stored_time = stored_time.min(writer_time);
+    }
+    match cut_time.saturating_sub(stored_time) {
         lead if lead >= MAX_COMMIT_CLOCK_LEAD => Err(BackupError::CommitTimesAhead(lead)),
         _ => Ok(()),
     }

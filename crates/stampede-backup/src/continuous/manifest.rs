@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,9 @@ pub(super) struct Manifest {
     /// The entries that the objects hold. A manifest of release 0.2.0 ends before this field.
     #[serde(deserialize_with = "read_trailing_field")]
     pub entries: Option<EntryRanges>,
+    /// The wall clock of the writer, for a copy that has lost its modification times. Release 0.2.0 omits it.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub unix_time: Option<Duration>,
 }
 
 impl Manifest {
@@ -118,6 +122,27 @@ pub(super) async fn read_manifest(
 ) -> Result<Manifest, BackupError> {
     let manifest = read_manifests(location, chain, sequence..=sequence).try_next().await?;
     Ok(manifest.expect("the range is not empty").0)
+}
+
+/// Returns the earliest [`Manifest::unix_time`] among the intact manifests of `chain` from `first_sequence` on.
+pub(super) async fn find_earliest_writer_time(
+    location: &Location,
+    chain: Chain,
+    first_sequence: u64,
+) -> Result<Option<Duration>, BackupError> {
+    let last_sequence = location.find_last_sequence(chain).await?.unwrap_or_default();
+    let mut manifests = stream::iter(first_sequence..=last_sequence)
+        .map(|sequence| read_manifest(location, chain, sequence))
+        .buffer_unordered(FULL_POSITION_PERIOD as usize);
+    let mut earliest_time = None;
+    while let Some(manifest) = manifests.next().await {
+        let unix_time = match manifest {
+            Err(BackupError::Damaged(_)) => continue,
+            manifest => manifest?.unix_time,
+        };
+        earliest_time = earliest_time.into_iter().chain(unix_time).min();
+    }
+    Ok(earliest_time)
 }
 
 /// Returns the cluster of those `chains` whose first manifest is intact. Fails if they differ.

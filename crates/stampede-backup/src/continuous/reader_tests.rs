@@ -32,6 +32,7 @@ struct TestChain {
     checksum: u64,
     /// Whether the next manifests are those of release 0.2.0.
     is_legacy: bool,
+    unix_time: Option<std::time::Duration>,
 }
 
 impl TestChain {
@@ -45,6 +46,7 @@ impl TestChain {
             sequence: 0,
             checksum: 0,
             is_legacy: false,
+            unix_time: None,
         }
     }
 
@@ -76,10 +78,11 @@ impl TestChain {
             min_timestamp,
             positions: vec![(PARTITION.0, Some(PartitionPosition { index, recovery_index: 0 }))],
             entries: (!self.is_legacy).then(|| [(PARTITION, vec![entries])].into()),
+            unix_time: self.unix_time,
         };
         content.clear();
         encode(&mut content, &manifest);
-        content.truncate(content.len() - usize::from(self.is_legacy));
+        content.truncate(content.len() - 2 * usize::from(self.is_legacy));
         let object = Object::encode(&content);
         let path = self.chain.locate_manifest(self.sequence);
         self.location.create_object(&path, &object).await.unwrap();
@@ -329,6 +332,33 @@ async fn past_lead_that_the_clock_of_the_storage_shared_is_detected() {
         }
         for timestamp in [1000 * SECOND_NS, 3000 * SECOND_NS] {
             assert_eq!(extract_timestamp(&directory, Some(timestamp)).await.unwrap(), timestamp);
+        }
+    }
+}
+
+#[tokio::test]
+async fn past_lead_is_detected_in_a_copy_without_modification_times() {
+    use std::time::{Duration, SystemTime, UNIX_EPOCH};
+    let start_time = crate::file::get_unix_time() - Duration::from_hours(24);
+    let to_timestamp = |seconds| (start_time + Duration::from_secs(seconds)).as_nanos() as u64;
+    for copy_time in [SystemTime::now(), UNIX_EPOCH] {
+        let directory = TempDir::new().unwrap();
+        let mut chain = TestChain::new(&directory, 1, 10);
+        // All clocks step from 1001 s to 2001 s, and are corrected 2 s later.
+        let manifest_times_s =
+            [(1000, 1000), (2001, 2001), (2002, 2002), (2003, 1004), (3000, 3000)];
+        for (index, (cut_s, writer_s)) in (0..).zip(manifest_times_s) {
+            let path = directory.path().join(chain.chain.locate_manifest(chain.sequence).as_ref());
+            chain.unix_time = Some(start_time + Duration::from_secs(writer_s));
+            chain.append_manifest(index..=index, index, to_timestamp(cut_s)).await;
+            fs::File::open(path).unwrap().set_modified(copy_time).unwrap();
+        }
+        for timestamp in [1000, 3000].map(to_timestamp) {
+            assert_eq!(extract_timestamp(&directory, Some(timestamp)).await.unwrap(), timestamp);
+        }
+        for timestamp in [1500, 2002].map(to_timestamp) {
+            let error = extract_timestamp(&directory, Some(timestamp)).await.unwrap_err();
+            assert!(matches!(error, BackupError::CommitTimesAhead(_)), "{error}");
         }
     }
 }
