@@ -11,4 +11,7 @@
 
 **Test.** `other_cluster_at_the_addresses_of_the_source_must_be_fenced_too`.
 
-**Cost.** An unrelated cluster with the source's name and addresses needs `--force`.
+A successor with another name still counted as silent, because a `--source` without a name got that of the source. If no cluster of that name answers within 2 s, the command now takes whichever is at those addresses
+(`retirement_is_refused_beside_a_running_successor_with_another_name`).
+
+**Cost.** A `--source` without a name that does not answer takes 2 s longer. An unrelated cluster with the source's name and addresses needs `--force`.

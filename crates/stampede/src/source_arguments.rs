@@ -2,15 +2,20 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
 use stampede_backup::standby::{
     SourceState, StandbyError, fetch_source_addresses, fetch_source_name,
 };
-use stampede_client::Client;
+use stampede_client::{Client, ClientOptions, ClusterName};
+use tokio::time::timeout;
 
 use crate::cluster_arguments::{ClusterArguments, parse_entry};
+
+/// How long a command waits for a cluster with the name of the source.
+const NAME_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The credentials of a source.
 #[derive(Args)]
@@ -75,12 +80,10 @@ impl SourceCheckArguments {
         };
         let arguments = self.credentials.to_cluster_arguments(addresses, cluster);
         let source_name = fetch_source_name(client).await?;
-        let source = (!arguments.cluster.is_empty()).then(|| {
-            let mut options = arguments.to_client_options()?;
-            // Without a name, a client ignores a cluster at a minority of its addresses.
-            options.cluster_name = options.cluster_name.or(source_name);
-            anyhow::Ok(Client::new(options)?)
-        });
+        let source = match arguments.cluster.is_empty() {
+            true => None,
+            false => Some(self.create_source_client(&arguments, source_name).await),
+        };
         let source = source.transpose().context("cannot use the addresses of the source")?;
         let note = match check(client, source.as_ref()).await? {
             SourceState::Irrelevant | SourceState::Claimed => return Ok(()),
@@ -98,5 +101,22 @@ impl SourceCheckArguments {
         };
         _ = writeln!(io::stderr(), "note: {note}");
         Ok(())
+    }
+
+    /// Prefers the cluster with `source_name`, because a client without a name ignores one at a minority of its
+    /// addresses. If that does not answer, `--source` may mean a successor of the source with another name.
+    async fn create_source_client(
+        &self,
+        arguments: &ClusterArguments,
+        source_name: Option<ClusterName>,
+    ) -> anyhow::Result<Client> {
+        let options = arguments.to_client_options()?;
+        if options.cluster_name.is_some() {
+            return Ok(Client::new(options)?);
+        }
+        let client = Client::new(ClientOptions { cluster_name: source_name, ..options.clone() })?;
+        let is_named = self.source.is_empty()
+            || matches!(timeout(NAME_TIMEOUT, client.get_cluster_id()).await, Ok(Ok(_)));
+        Ok(if is_named { client } else { Client::new(options)? })
     }
 }

@@ -6,7 +6,10 @@ use stampede_client::{
     Client, Error, ErrorCode, Failure, IdempotencyKey, Status, StatusQuery, TransactionOptions,
 };
 
-use crate::harness::{PARTITION_COUNT, TestCluster, create_increment, run_on_cluster, wait_until};
+use crate::harness::{
+    PARTITION_COUNT, TestCluster, assert_command_fails, create_increment, run_on_cluster,
+    wait_until,
+};
 
 fn create_options(key: impl Into<IdempotencyKey>) -> TransactionOptions {
     TransactionOptions::default().with_idempotency_key(key)
@@ -50,6 +53,22 @@ async fn commit_after_a_backup_is_never_reported_as_aborted_by_the_restored_clus
     drop(source);
     assert_eq!(run_on_cluster(&target, &["retire-source"]).await.trim(), "retired the source");
     assert_only_later_keys_are_aborted(&target_client, sent_at).await;
+}
+
+#[tokio::test]
+async fn retirement_is_refused_beside_a_running_successor_with_another_name() {
+    let (source, successor, target) =
+        tokio::join!(TestCluster::start(), TestCluster::start(), TestCluster::start());
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("backup").display().to_string();
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    drop(source);
+    let restore = ["restore", "--input", &path];
+    tokio::join!(run_on_cluster(&successor, &restore), run_on_cluster(&target, &restore));
+    let [successor_addresses, addresses] =
+        [&successor, &target].map(|cluster| cluster.get_addresses().join(","));
+    let retirement = ["retire-source", "--source", &successor_addresses, "--cluster", &addresses];
+    assert_command_fails(&retirement, "is not fenced").await;
 }
 
 #[tokio::test]
