@@ -19,10 +19,7 @@ pub async fn set_fenced(
     if !is_fenced {
         // A promotion may have claimed only the partitions that it could reach.
         if let Some(successor) = ClusterRoles::fetch_roles(client).await?.find_successor() {
-            return Err(match successor == client.get_cluster_id().await? {
-                true => StandbyError::PartialFenceRemoval,
-                false => StandbyError::FenceClaimed(successor),
-            });
+            return Err(create_claim_error(successor, client.get_cluster_id().await?));
         }
         // `claim_fence` also starts here, so the command that loses a race changes nothing.
         call_partition(client, PartitionId(0), request).await?;
@@ -47,13 +44,22 @@ pub(super) fn supports_claims(report: &RoleReport) -> bool {
     report.cluster_version >= ClusterVersion::SECOND
 }
 
-/// Fails if another cluster than `successor` has claimed the fence in one of `reports`.
+/// Fails if another cluster than `successor` has claimed the fence in one of `reports`, which are those of `source`.
 pub(super) fn check_successor<'a>(
     reports: impl Iterator<Item = &'a RoleReport>,
+    source: ClusterId,
     successor: ClusterId,
 ) -> Result<(), StandbyError> {
     (reports.filter_map(|report| report.successor).find(|&other| other != successor))
-        .map_or(Ok(()), |other| Err(StandbyError::FenceClaimed(other)))
+        .map_or(Ok(()), |other| Err(create_claim_error(other, source)))
+}
+
+/// A source claims its own fence as the first step of a forced unfence.
+fn create_claim_error(claimant: ClusterId, source: ClusterId) -> StandbyError {
+    match claimant == source {
+        true => StandbyError::PartialFenceRemoval,
+        false => StandbyError::FenceClaimed(claimant),
+    }
 }
 
 /// Claims the fences of `partitions` of `source` for `successor`. Fails unless each still stands with at most
@@ -69,7 +75,7 @@ pub(super) async fn claim_fence(
         let report = call_partition(source, partition, request).await?;
         match report.successor {
             Some(claimant) if claimant == successor => Ok(report),
-            Some(other) => Err(StandbyError::FenceClaimed(other)),
+            Some(other) => Err(create_claim_error(other, source.get_cluster_id().await?)),
             None => Err(StandbyError::FenceRemoved(partition)),
         }
     };

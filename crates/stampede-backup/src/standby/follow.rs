@@ -113,7 +113,7 @@ async fn run_session(
                 if batch.has_cut() && writer.find_other_successor(own_id).is_some() {
                     let roles = ClusterRoles::fetch_roles(&source_client).await?;
                     let reports = roles.0.iter().filter(|role| role.successor != Some(cluster.id));
-                    check_successor(reports, own_id)?;
+                    check_successor(reports, cluster.id, own_id)?;
                 }
                 Ok::<_, StandbyError>(cut)
             };

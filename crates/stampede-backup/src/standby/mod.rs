@@ -105,7 +105,9 @@ pub enum StandbyError {
     )]
     FenceClaimed(ClusterId),
     /// The cluster has claimed its own fence, as the first step of a forced unfence.
-    #[error("`stampede standby unfence --force` was interrupted; repeat it")]
+    #[error(
+        "`stampede standby unfence --force` is running on the source or was interrupted; let it finish, or repeat it"
+    )]
     PartialFenceRemoval,
     /// The fence that a command has seen no longer stands.
     #[error("partition {0} of the source was unfenced while this command ran")]

@@ -88,7 +88,7 @@ pub async fn check_source_for_promotion(
     let (inspection, is_advancing) =
         tokio::join!(inspect_source(standby, source), is_cut_advancing(standby, cut));
     let (found_id, mut reports) = inspection?;
-    check_successor(reports.iter().flatten(), successor)?;
+    check_successor(reports.iter().flatten(), found_id.unwrap_or(source_id), successor)?;
     check_fenced(&reports)?;
     if found_id != Some(source_id) {
         // The fence of a cluster that has replaced the source proves nothing about the source.

@@ -18,10 +18,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub async fn switch_over(source: &Client, standby: &Client) -> Result<Promotion, StandbyError> {
     let roles = ClusterRoles::fetch_roles(standby).await?;
     roles.find_source().ok_or(StandbyError::NotAStandby)?;
-    roles.check_source(source.get_cluster_id().await?)?;
+    let source_id = source.get_cluster_id().await?;
+    roles.check_source(source_id)?;
     let successor = standby.get_cluster_id().await?;
     let source_roles = ClusterRoles::fetch_roles(source).await?;
-    check_successor(source_roles.0.iter(), successor)?;
+    check_successor(source_roles.0.iter(), source_id, successor)?;
     if !source_roles.0.iter().all(supports_claims) {
         return Err(StandbyError::SourceNotUpgraded);
     }

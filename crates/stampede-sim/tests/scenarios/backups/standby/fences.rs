@@ -208,7 +208,8 @@ fn standby_is_promoted_after_its_source_is_lost_during_a_forced_unfence() {
     pair.run_for(1000);
     assert!(fetch_roles(&mut pair.standby).0.iter().all(|role| role.source_successor.is_some()));
     // The running source can still open its partitions.
-    assert_claimed(pair.promote_with_statement(true, true));
+    let result = pair.promote_with_statement(true, true);
+    assert!(matches!(result, Err(StandbyError::PartialFenceRemoval)), "{result:?}");
     pair.source.list_servers().into_iter().for_each(|server| pair.source.kill_server(server));
     assert!(matches!(pair.promote_with_check(true), Err(StandbyError::SourceSilent)));
     pair.promote_with_statement(true, true).unwrap();
