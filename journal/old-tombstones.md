@@ -50,7 +50,29 @@ Now let the cluster go on instead, move the partition, return the three disks to
 the cluster would not help either, because the saved server list is as old as the disk, and may name only those three. `old_copies_that_reach_no_member_elect_a_second_primary` shows the case.
 
 Two quorums that share no server are proof of it, so the planner logs an error and `status` has a critical problem once both have reported for 3.5 s. `verify` asks every server directly, because each group may have its own
-planner. Nothing is deleted automatically on that report, since positions do not tell which group is right. A member that later fails to elect can still be removed by the group with the higher epoch.
+planner. Nothing is deleted automatically on that report, since positions do not tell which group is right.
+
+## The old group displaced the current one
+
+**Found by** reading the code after `two_groups_of_one_partition_are_reported` had failed now and then, and then shown in the simulator.
+
+Once the old group had the higher epoch, its notice of removal deleted each current copy that failed to elect, as after a restart. A move of its planner replaced one by an image. No commit since
+the old disks survived, and nothing was logged. A position is ordered by its epoch first, so the old group's short log counted as the later one.
+
+**Fix.** Each epoch begins with a configuration, which follows all earlier commits. A notice now names the index of its configuration, as an image always did. If a copy has committed an entry at that index in an earlier epoch,
+or a later configuration, the sender's log lacks it. The copy stays, and stops both groups as for conflicting recoveries (R22). So does a message from a second primary of the replica's own epoch, which could abort the process.
+`recover` lists the other group, and keeps the longer log. Before cluster version 2 a notice names only its last index.
+
+**Tests.** `former_members::rival_groups`. The three with two real groups failed without the fix.
+
+The first version stopped a new partition in seed 1401: after a late `init`, a replica assumed that the first voter was the primary of an epoch that another had won.
+
+**Cost.** A few bytes in a notice. A partition with two groups can now stop until `recover --accept-data-loss`.
+
+**Remains.** The indexes prove nothing if the old group has logged more entries than the current one, and then elects or moves a copy before the two meet
+(`group_from_old_disks_that_elects_after_outgrowing_the_current_log_deletes_no_current_copy`, an expected failure). Comparing only the last index would miss every longer log.
+A replicated record of when each server joined would be exact. It was not built, because backups, standbys and the planner each interpret the metadata of a partition, and would all have to change.
+The current group also still replaces the old one without a report if it has the higher epoch, and so discards what that has committed.
 
 ## Everything else that a start reads
 

@@ -56,6 +56,9 @@ pub enum ReplicationMessage {
         position: LogPosition,
         /// The last round that the primary had started when it decided the removal.
         round: u64,
+        /// The index of that configuration (R36). It needs cluster version 2.
+        #[serde(deserialize_with = "read_trailing_field", skip_serializing_if = "Option::is_none")]
+        configuration_index: Option<LogIndex>,
     },
     /// A step of the comparison of the copies.
     Comparison(ComparisonMessage),

@@ -48,6 +48,7 @@ mod recovery_history;
 mod replay;
 mod replica;
 mod restore;
+mod rival_group;
 mod shared;
 
 pub use self::batch_receipt::{AppendOutcome, BatchReceipt};

@@ -204,6 +204,9 @@ impl Replica {
         epoch: Epoch,
         context: &mut Context<'_>,
     ) -> bool {
+        if !self.admit_primary(server, epoch, context) {
+            return false;
+        }
         let is_confirmed = self.copy.confirm_lineage(server, epoch.get_lineage(), context);
         if !is_confirmed {
             self.observe_epoch(epoch, context);
@@ -214,8 +217,7 @@ impl Replica {
     /// Answers whether `lineage` supersedes `recovery`, the last one in the log of `server`, and that log's
     /// commits up to `log_end`.
     ///
-    /// If it does not, each log may hold commits that the other lacks. The replica then enters a lineage
-    /// that has no log, which fences both until an operator's recovery chooses one.
+    /// If it does not, each log may hold commits that the other lacks, and the partition stops.
     pub(crate) fn handle_recovery_query(
         &mut self,
         server: ServerId,
@@ -235,14 +237,27 @@ impl Replica {
             let answer = ReplicationMessage::RecoverySuperseded { recovery, lineage };
             return context.send_message(server, partition, answer);
         }
+        let reason = "the server holds a copy from a conflicting recovery, or one that has committed \
+                      since a recovery left it out";
+        self.stop_partition(server, reason, context);
+    }
+
+    /// Enters a lineage that has no log, and announces it to the members and to `server`. That fences the
+    /// groups of both until an operator's recovery chooses one.
+    pub(crate) fn stop_partition(
+        &mut self,
+        server: ServerId,
+        reason: &str,
+        context: &mut Context<'_>,
+    ) {
         if self.copy.has_current_lineage()
-            && let Some(fence) = lineage.to_next(0)
+            && let Some(fence) = self.get_epoch().get_lineage().to_next(0)
         {
+            let partition = self.get_partition();
             tracing::error!(
                 %partition,
                 %server,
-                "stopping the partition: the server holds a copy from a conflicting recovery, or one that \
-                 has committed since a recovery left it out; see `stampede recover`"
+                "stopping the partition: {reason}; see `stampede recover`"
             );
             context.record_mark(Mark::RecoveriesConflicted);
             self.observe_epoch(fence.get_first_epoch(), context);

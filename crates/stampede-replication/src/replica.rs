@@ -247,7 +247,9 @@ impl Replica {
             {
                 send_rejection(sender.server, 0, copy, context);
             }
-            Message::Removed { member, position, round } if member == context.turn.member => {
+            Message::Removed { member, position, round, configuration_index }
+                if member == context.turn.member =>
+            {
                 // A learner can acknowledge a new copy while the notice waits for its round. The primary
                 // may then add a member without a copy, which would block a restart election (R6).
                 let is_overtaken = position.epoch == copy.get_epoch()
@@ -255,7 +257,11 @@ impl Replica {
                     && consensus
                         .get_follower_mut()
                         .is_some_and(|follower| follower.round > round as u32);
-                if !is_overtaken && self.admit_epoch(sender.server, position.epoch, context) {
+                let configuration_index = configuration_index.unwrap_or(position.index);
+                if !is_overtaken
+                    && self.admit_epoch(sender.server, position.epoch, context)
+                    && self.admit_log(sender.server, position, configuration_index, context)
+                {
                     self.handle_removal(position, context);
                 }
             }
@@ -281,8 +287,8 @@ impl Replica {
         append: &Append<'_>,
         context: &mut Context<'_>,
     ) -> AppendOutcome {
-        let was_following =
-            self.consensus.get_followed_primary().is_some() && self.get_epoch() == append.epoch;
+        let was_following = self.consensus.get_followed_primary() == Some(sender)
+            && self.get_epoch() == append.epoch;
         let is_admitted = was_following || self.admit_epoch(sender.server, append.epoch, context);
         let Self { consensus, copy } = self;
         if is_admitted
@@ -366,6 +372,11 @@ impl Replica {
         if copy.is_image_stale(image.end.position, image.start_epoch) {
             return copy.cancel_fetch(context);
         }
+        let ImageEnd { position, configuration_index, .. } = image.end;
+        if !self.admit_log(image.source, position, configuration_index, context) {
+            return self.copy.cancel_fetch(context);
+        }
+        let Self { consensus, copy } = self;
         consensus.observe_epoch(image.end.position.epoch, copy, context);
         copy.report_left_out_copy(image.end.position.epoch);
         copy.install_received_image(&image.end, context);
@@ -458,6 +469,10 @@ impl Replica {
         copy.install_image(state, &end, context);
         consensus.observe_epoch(position.epoch, copy, context);
         consensus.await_first_primary(configuration.voters[0], context);
+        // If `init` comes after an election, the first voter need not be the primary of the current epoch.
+        if copy.get_epoch() > position.epoch {
+            consensus.step_down(copy, context);
+        }
     }
 
     /// Starts replacing the member on `removed` by a learner on `added`. If `removed` is this server,

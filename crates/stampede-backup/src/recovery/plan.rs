@@ -30,7 +30,7 @@ pub enum Remedy {
     RestoreBackup,
 }
 
-/// A copy from another recovery, or one that has served since a recovery left it out, whose commits the continuation would discard.
+/// A copy from another recovery or group, or one that has served since a recovery left it out, whose commits the continuation would discard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ConflictingCopy {
     /// The server of the copy.
@@ -223,26 +223,44 @@ fn find_newest_copy(
         let recovery = copy.recovery_history.last_recovery;
         copies.clone().any(|(other, _)| other.recovery_history.can_replace(recovery))
     };
+    // A group from old disks can have the higher epoch (R36).
+    let is_shorter_rival = |copy: &ReplicaStatus| {
+        let mut rivals = copies.clone().filter(|(other, _)| is_rival_copy(other, copy));
+        rivals.any(|(other, _)| other.committed.index > copy.last.index)
+    };
     // A recovery by an earlier release has no time, but a later one has skipped to higher indexes.
     let (latest, _) =
         copies.clone().filter(|(copy, _)| !is_superseded(copy)).max_by_key(|(copy, _)| {
             (copy.recovery_history.unix_time, get_lineage(copy).get_generation(), copy.last.index)
         })?;
     copies
-        .filter(|(copy, _)| get_lineage(copy) == get_lineage(latest))
+        .clone()
+        .filter(|(copy, _)| get_lineage(copy) == get_lineage(latest) && !is_shorter_rival(copy))
         .max_by_key(|(copy, _)| (copy.last, !copy.is_no_state))
 }
 
-/// Returns the copies that may hold commits from after a recovery of which `newest` does not know (R22).
+/// Returns whether `copy` is fenced, and belongs to another group of the lineage of `other` (R36).
+fn is_rival_copy(copy: &ReplicaStatus, other: &ReplicaStatus) -> bool {
+    let lineage = copy.last.epoch.get_lineage();
+    lineage == other.last.epoch.get_lineage()
+        && lineage < copy.epoch.get_lineage()
+        && copy.configuration.zip(other.configuration).is_some_and(|(own, others)| {
+            own.iterate_servers().all(|server| !others.has_server(server))
+        })
+}
+
+/// Returns the copies that may hold commits from after a recovery of which `newest` does not know (R22), or those
+/// of a second group.
 fn list_conflicting_copies(
     newest: &ReplicaStatus,
     replicas: &BTreeMap<ServerId, ReplicaStatus>,
 ) -> Vec<ConflictingCopy> {
     let conflicting = replicas.values().filter(|copy| {
-        copy.configuration.is_some()
-            && copy.last.epoch.get_lineage() != newest.last.epoch.get_lineage()
-            && (!newest.recovery_history.can_replace(copy.recovery_history.last_recovery)
-                || newest.recovery_history.is_outlived_by(copy.max_timestamp))
+        is_rival_copy(copy, newest)
+            || copy.configuration.is_some()
+                && copy.last.epoch.get_lineage() != newest.last.epoch.get_lineage()
+                && (!newest.recovery_history.can_replace(copy.recovery_history.last_recovery)
+                    || newest.recovery_history.is_outlived_by(copy.max_timestamp))
     });
     let describe_copy = |copy: &ReplicaStatus| ConflictingCopy {
         server: copy.member.server,

@@ -354,7 +354,7 @@ impl Primary {
         if rejection.is_no_state
             && !configurations.any(|(_, known)| known.has_server(sender.server))
         {
-            return self.send_removal(sender, copy);
+            return self.send_removal(sender, copy, context);
         }
         if rejection.round < next_round
             && let Some(follower) = self.tracker.record_response(sender, now)
@@ -381,16 +381,18 @@ impl Primary {
         if self.tracker.find_server(sender.server).is_some() {
             self.schedule.request_round();
         } else if sender.server != context.turn.member.server {
-            self.send_removal(sender, copy);
+            self.send_removal(sender, copy, context);
         }
     }
 
     /// Tells `member` that no configuration names its server.
-    fn send_removal(&mut self, member: Member, copy: &LocalCopy) {
+    fn send_removal(&mut self, member: Member, copy: &LocalCopy, context: &Context<'_>) {
         // The notice is held, so the position is committed and the primary current when it leaves.
         let (position, round) = (copy.log.get_last_position(), self.schedule.get_round());
-        let notice =
-            PeerMessage::Replication(ReplicationMessage::Removed { member, position, round });
+        let configuration_index = (copy.log.get_configurations().last().map(|(index, _)| *index))
+            .filter(|_| context.cluster.cluster_version >= ClusterVersion::SECOND);
+        let notice = ReplicationMessage::Removed { member, position, round, configuration_index };
+        let notice = PeerMessage::Replication(notice);
         let destination = Destination::Server(member.server);
         self.hold_output(destination, copy.get_partition(), &notice, Delivery::Direct, &copy.log);
     }

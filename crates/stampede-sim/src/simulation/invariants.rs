@@ -22,6 +22,7 @@ pub(super) struct InvariantChecker {
     partitions: FxHashMap<PartitionId, PartitionHistory>,
     next_partition_index: usize,
     turn_count: u64,
+    allows_rival_groups: bool,
 }
 
 impl InvariantChecker {
@@ -39,6 +40,9 @@ impl InvariantChecker {
             let partition = PartitionId::from_index(self.next_partition_index);
             let Some(replica) = worker.get_replica(partition) else { continue };
             replica.check_invariants(worker.get_environment().turn.member);
+            if self.allows_rival_groups {
+                continue;
+            }
             let status = worker.get_environment().inspect(replica).get_status();
             let history = self.partitions.entry(partition).or_default();
             if let Err(violation) = history.record_status(&status, replica.is_primary()) {
@@ -52,6 +56,11 @@ impl Simulation {
     /// Records that all servers have returned to old disks, so that their logs continue no earlier state.
     pub fn record_cluster_rollback(&mut self) {
         self.invariants.partitions.clear();
+    }
+
+    /// Stops comparing the replicas with each other, for a test in which old disks elect a second group.
+    pub fn allow_rival_groups(&mut self) {
+        self.invariants.allows_rival_groups = true;
     }
 
     /// Records which copies of `partition` the operator gives up by requesting `quorum`.

@@ -9,6 +9,8 @@ use stampede_sim::{Body, DiskDamage, DiskSnapshot, FAILOVER_LIMIT, Options, Simu
 
 use crate::support::*;
 
+mod rival_groups;
+
 /// A cluster of six whose only data partition and system partition have moved from `former_members` to
 /// `members`. The first former member is down, and has missed that.
 struct MovedPartition {

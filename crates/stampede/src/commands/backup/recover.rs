@@ -193,7 +193,8 @@ fn format_plan(plan: &RecoveryPlan) -> String {
             "\nConflicting copies stem from two recoveries that did not know of each other, or from servers\n\
              that kept serving after a recovery left them out. Each side may hold acknowledged commits.\n\
              This plan keeps the later recovery, by the clocks of the commands.\n\
-             To keep the other, stop the servers that hold the later one, run the command again, and then\n\
+             If servers have started from old disks and formed a second group, it keeps the longer log.\n\
+             To keep the other, stop the servers that hold the chosen one, run the command again, and then\n\
              empty their disks."
                 .to_owned(),
         );
@@ -245,7 +246,7 @@ fn format_partition(plan: &PartitionPlan) -> String {
     };
     let conflicts = String::from_iter(copy.conflicting_copies.iter().map(|other| {
         format!(
-            "\n    DISCARDS the conflicting copy of server {} at log index {}, with the commits since its recovery",
+            "\n    DISCARDS the conflicting copy of server {} at log index {}, with the commits that only it holds",
             other.server, other.last.index
         )
     }));
