@@ -12,6 +12,8 @@ Only an administrator can undo the record, so a partition with rows takes it onl
 which survives reformatting. Beside rows, the import waits until the export is a minute old, because a floor in the future would stop that cluster's checkouts.
 
 **Limit.** No fix is possible for a CSV file, or for bare JSON Lines beside other rows, such as a reformatted export in which every row has a sort key. A price list has the same bytes, so the only safe rule would take `aborted` from a cluster after every import, and delay each by a minute.
+The importing cluster has the same state and input whether a running source commits a key later or no source exists, and only in the second case is `aborted` right.
+`export_that_was_converted_to_csv_aborts_no_key_of_its_source` is the expected failure.
 
 **Test.** `cluster_that_an_export_has_filled_aborts_no_key_until_its_source_is_retired`, `reformatted_export_is_recognized_by_the_empty_sort_key_of_its_last_row`,
 `export_in_an_empty_cluster_expires_the_uuids_of_the_minute_after_it` and `only_an_administrator_records_a_source_in_a_partition_with_rows`.

@@ -244,6 +244,27 @@ async fn cluster_that_an_export_has_filled_aborts_no_key_until_its_source_is_ret
     }
 }
 
+/// A new price list has the same bytes. See `journal/import-reported-keys-of-its-source-as-aborted.md`.
+#[tokio::test]
+#[should_panic = "a commit of the source is aborted"]
+async fn export_that_was_converted_to_csv_aborts_no_key_of_its_source() {
+    let (source, target) = tokio::join!(TestCluster::start(), TestCluster::start());
+    let (client, directory) = (source.connect().await, tempfile::tempdir().unwrap());
+    client.execute(&create_increment("charged")).await.unwrap();
+    let row: serde_json::Value =
+        serde_json::from_str(&run_on_cluster(&source, &["export", "--output", "-"]).await).unwrap();
+    let path = directory.path().join("rows.csv").display().to_string();
+    std::fs::write(&path, format!("key,count\n{},{}\n", row["key"], row["row"]["count"])).unwrap();
+    run_on_cluster(&target, &["import", &path, "--table", "counters"]).await;
+
+    let target_client = target.connect().await;
+    assert_only_later_keys_are_aborted(&target_client, None).await;
+    let sent_at = Some(Instant::now());
+    client.execute_with(&create_increment("charged"), &create_options("later")).await.unwrap();
+    let status = get_status(&target_client, "later", sent_at).await;
+    assert!(!matches!(status, Status::Aborted { .. }), "a commit of the source is aborted");
+}
+
 #[tokio::test]
 async fn reformatted_export_is_recognized_by_the_empty_sort_key_of_its_last_row() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
