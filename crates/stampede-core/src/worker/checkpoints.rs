@@ -16,6 +16,9 @@ const PARTITION_WORK_BYTES: u64 = 256;
 /// A turn writes one part, and this share of the work by which the worker is behind its pace, up to a limit.
 const CATCH_UP_DIVISOR: u64 = 16;
 const MAX_CATCH_UP_BYTES: u64 = 256 << 10;
+/// A turn that is behind may also write as much as the worker has logged since its last parts, up to this.
+/// Otherwise turns that log megabytes would outrun the pace.
+const MAX_MATCHED_BYTES: u64 = 16 << 20;
 /// How often a worker returns to its checkpoints while they are on pace or blocked.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The pause after a checkpoint for which the disk had no space.
@@ -43,6 +46,8 @@ pub struct CheckpointQueue {
     /// The estimated work of the cycle, and how much of it is done.
     total_bytes: u64,
     completed_bytes: u64,
+    /// The size of the worker's log records when it could last write parts.
+    matched_log_bytes: u64,
     start_time: Timestamp,
     paused_until: Timestamp,
 }
@@ -142,10 +147,15 @@ impl CheckpointQueue {
         let max_blocked_count = settings.max_concurrent_images;
         let catch_up_bytes =
             (self.compute_lag_bytes(environment) / CATCH_UP_DIVISOR).min(MAX_CATCH_UP_BYTES);
-        let mut byte_budget = settings.image_chunk_bytes as u64 + catch_up_bytes;
+        let logged_bytes = environment.replication.disk.count_logged_bytes() as u64;
+        let matched_bytes = (logged_bytes - self.matched_log_bytes).min(MAX_MATCHED_BYTES);
+        let mut byte_budget = settings.image_chunk_bytes as u64 + catch_up_bytes.max(matched_bytes);
         let can_write = now >= self.paused_until
             && environment.replication.disk.count_unsynced_image_bytes()
                 < settings.image_window_bytes;
+        if can_write {
+            self.matched_log_bytes = logged_bytes;
+        }
         let mut index = 0;
         while index < max_blocked_count
             && let Some(&DueCheckpoint { partition, .. }) = self.due.get(index)

@@ -105,6 +105,27 @@ fn measure_retained_bytes(simulation: &Simulation, server: ServerId) -> u64 {
     simulation.iterate_workers(server).map(|worker| worker.get_metrics().retained_log_bytes).sum()
 }
 
+#[test]
+fn checkpoints_keep_their_pace_while_each_turn_logs_megabytes() {
+    const LARGE_ROW_BYTES: u64 = 512 << 10;
+    let mut options = create_options();
+    options.disk_byte_cost = Duration::from_nanos(2);
+    options.log.segment_bytes = 4 << 20;
+    options.log.max_backlog_bytes = 64 << 20;
+    options.log.max_small_log_bytes = 16 << 20;
+    options.settings.max_unstable_bytes = 16 << 20;
+    options.settings.image_chunk_bytes = 64 << 10;
+    let mut simulation = create_cluster(options);
+    for partition in simulation.list_partitions() {
+        let (mut transaction, text) = (Transaction::new(), "x".repeat(LARGE_ROW_BYTES as usize));
+        transaction.update((TABLE, &simulation.find_key(partition))).set("text", text.as_str());
+        simulation.execute(0, &transaction).unwrap();
+    }
+    let peak_bytes = measure_peak_under_updates(&mut simulation, 200, 500, measure_live_bytes);
+    let data_bytes = u64::from(PARTITION_COUNT) * LARGE_ROW_BYTES;
+    assert!(peak_bytes <= 12 * data_bytes, "peak_bytes={peak_bytes}, data_bytes={data_bytes}");
+}
+
 /// Runs updates of four times the budget of the retained log, and then repairs all faults.
 #[track_caller]
 fn assert_retained_log_is_bounded(mut simulation: Simulation) {
