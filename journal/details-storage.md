@@ -140,8 +140,7 @@ reports that the backup has already been restored.
 
 ## Recover
 
-One case with two copies needs `--accept-data-loss`: all servers stopped while a move was changing the partition's members, and a member that was to stay has lost its disk.
-The move's target does not count as a copy yet, which the command cannot tell from a second lost disk.
+While a move changes a partition's members, the old and the new members each need two copies. So `--accept-data-loss` is needed if both the target and a member that was to stay have lost theirs.
 
 The system partition is recovered first. If its records show an earlier recovery that left the reachable copies out, the command shows a new plan.
 

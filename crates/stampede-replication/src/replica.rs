@@ -299,6 +299,13 @@ impl Replica {
             if append.previous.epoch != append.epoch {
                 context.turn.record_succession();
             }
+            // Before it may join again, a no-state copy must learn from the primary that it is no member (R5).
+            if copy.hard_state.is_no_state
+                && !copy.log.expect_configuration().has_server(context.turn.member.server)
+            {
+                send_rejection(sender.server, append.round, copy, context);
+                return AppendOutcome::Rejected;
+            }
             let is_apply_due = follower.is_apply_due(copy, context.turn);
             if is_apply_due {
                 copy.log.prefetch_entries();

@@ -236,8 +236,11 @@ impl MembershipChange {
     ) -> Option<MembershipStep> {
         let configuration = *log.expect_configuration();
         let view = context.get_view();
-        let caught_up =
-            tracker.followers.iter().filter(|follower| follower.is_caught_up(log, view));
+        // A no-state copy acknowledges no log whose newest configuration leaves it out (R5).
+        let configuration_index = log.get_configurations().last()?.0;
+        let caught_up = tracker.followers.iter().filter(|follower| {
+            follower.is_caught_up(log, view) && follower.get_match_index() >= configuration_index
+        });
         let requested =
             self.replacement.filter(|replacement| is_learner_verified && !replacement.is_cancelled);
         let find_change = |added: Member| match requested {

@@ -216,6 +216,63 @@ fn power_cut_during_a_move_and_one_lost_disk_need_no_lossy_recovery() {
     assert_eq!(remedy, Remedy::TrustDisks);
 }
 
+/// The target has lost its disk earlier, and was replaced before it could rejoin with its new copy.
+#[test]
+fn move_to_a_server_with_a_no_state_copy_and_one_lost_disk_need_no_lossy_recovery() {
+    let mut simulation = create_cluster(Options::new(1, 4));
+    commit_deposit(&mut simulation);
+    let primary = simulation.find_primary(HOME).unwrap();
+    let target = simulation.get_members(HOME).into_iter().rfind(|&id| id != primary).unwrap();
+    simulation.cut_power(target);
+    simulation.damage_disk(target, DiskDamage::Erase);
+    // It follows the log up to its removal, but its acknowledgements and the notice are lost.
+    intercept(&mut simulation, Verdict::Drop, move |message| match message.body {
+        Body::Acknowledge(_) => message.source == Node::Server(target),
+        Body::Peer(PeerMessage::Replication(ref body)) => {
+            matches!(body, ReplicationMessage::Removed { .. })
+        }
+        _ => false,
+    });
+    simulation.start_server(target);
+    simulation.wait_until("the target has a copy", |simulation| {
+        simulation.get_replica_status(target, HOME).is_some_and(|copy| copy.configuration.is_some())
+    });
+    simulation.call_planner(PlannerRequest::SetDraining(target, true)).unwrap();
+    simulation.wait_until("the target is replaced", |simulation| {
+        !simulation.get_members(HOME).contains(&target) && !is_joint(simulation, primary)
+    });
+    simulation.call_planner(PlannerRequest::SetDraining(target, false)).unwrap();
+    simulation.run_for(FAILOVER_LIMIT);
+    let status = get_status(&simulation, target);
+    assert!(
+        status.is_no_state && status.last == get_status(&simulation, primary).last,
+        "{status:?}"
+    );
+
+    // The move starts before the target asks again, and stops in the joint configuration.
+    let erased = simulation.get_members(HOME).into_iter().find(|&id| id != primary).unwrap();
+    intercept(&mut simulation, Verdict::Drop, move |message| {
+        use ReplicationMessage::{QueryMembership, RequestVote};
+        let has_entries =
+            get_append(message, HOME).is_some_and(|append| !append.entries.is_empty());
+        has_entries && [target, erased].map(Node::Server).contains(&message.destination)
+            || matches!(
+                message.body,
+                Body::Peer(PeerMessage::Replication(QueryMembership | RequestVote(_)))
+            )
+    });
+    simulation.start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target });
+    simulation.wait_until("the members change", |simulation| is_joint(simulation, primary));
+    let servers = simulation.list_servers();
+    restart_only(&mut simulation, &[]);
+    simulation.damage_disk(erased, DiskDamage::Erase);
+    restart_only(&mut simulation, &servers);
+    assert!(is_joint(&simulation, primary));
+    assert_eq!(Recovery::plan(&simulation, HOME, &servers).unwrap().remedy, Remedy::TrustDisks);
+    simulation.trust_remaining_disks(erased);
+    simulation.audit();
+}
+
 /// Returns the servers that hold no copy of `HOME`.
 fn list_spare_servers(simulation: &Simulation) -> Vec<ServerId> {
     let members = simulation.get_members(HOME);
