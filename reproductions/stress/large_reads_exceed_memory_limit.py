@@ -58,6 +58,7 @@ def main():
     partitions = cluster.get_status()["partitions"]
     keys = [f"key-{index}" for index in range(key_count)]
     keys = [key for key in keys if partitions[cluster.locate_key(key)]["primary"] == 1]
+    assert keys, "server 1 is the primary of no key"
     clients = [stampede.Client(cluster.get_seeds()) for _ in range(CLIENT_COUNT)]
     for client in clients:
         client.get("documents", "absent")
@@ -75,6 +76,7 @@ def main():
     print(
         f"{key_count} keys; outcomes: {dict(outcomes)}; peaks before the scans: {initial_mib} MiB"
     )
+    assert outcomes["ok"] > 0, "no scan has succeeded"
     assert len(cluster.list_running_servers()) == 3, "a server has exited"
     return max(peak_mib) > LIMIT_MIB + ALLOWANCE_MIB, (
         f"with --workers {WORKER_COUNT} and a limit of {LIMIT_MIB} MiB, the peaks were {peak_mib} MiB; "

@@ -10,6 +10,8 @@ mod cuts;
 mod disk_batch;
 mod hash_index;
 mod lifetime_clock;
+mod memory_share;
+pub mod output_budget;
 pub mod prefetch;
 mod pressure;
 mod settings;
@@ -25,6 +27,7 @@ pub use cuts::{
 pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, SyncReport};
 pub use hash_index::{HashIndex, KeyHash};
 pub use lifetime_clock::{LifetimeClock, RateSample};
+pub use memory_share::MemoryShare;
 pub use pressure::{LogPressure, Pressure, Resources};
 pub use settings::{SendSettings, Settings, SettingsError, TurnBudgets};
 pub use stampede_pacing::AdmissionController;

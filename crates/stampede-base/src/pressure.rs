@@ -12,6 +12,8 @@ const SATURATED_BUSY_FRACTION: f32 = 0.8;
 pub struct Pressure {
     /// Whether the server is at its memory limit.
     pub is_out_of_memory: bool,
+    /// Whether it is so near that limit that its [output](crate::output_budget) is bounded.
+    pub is_memory_scarce: bool,
     /// Whether the disk has no room for the log of any more data.
     pub is_out_of_disk_space: bool,
     /// What the write-ahead log can take.

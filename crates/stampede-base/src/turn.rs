@@ -12,8 +12,8 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::wall_clock::{ClockErrors, MAX_COMMIT_CLOCK_LEAD, WallClockReading};
 
 use crate::{
-    AgreedClock, CoverageMarks, CutStatus, LifetimeClock, MIN_CUT_PERIOD, Pressure, RateSample,
-    Resources, Settings, SharedCuts, TransactionMetrics,
+    AgreedClock, CoverageMarks, CutStatus, LifetimeClock, MIN_CUT_PERIOD, MemoryShare, Pressure,
+    RateSample, Resources, Settings, SharedCuts, TransactionMetrics,
 };
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
@@ -52,6 +52,8 @@ pub struct Turn {
     pub pressure: Pressure,
     /// The memory and the disk space of the server.
     pub resources: Resources,
+    /// The large results that this worker holds, as a part of the server's [output](crate::output_budget).
+    pub output_share: MemoryShare,
     /// The counts of rare branches.
     pub marks: CoverageMarks,
     /// The latencies and the failures of transactions.
@@ -86,6 +88,7 @@ impl Turn {
             rng: SmallRng::seed_from_u64(seed),
             pressure: Pressure::default(),
             resources: Resources::default(),
+            output_share: MemoryShare::default(),
             marks: CoverageMarks::default(),
             metrics: TransactionMetrics::default(),
             is_stopping: false,

@@ -6,7 +6,7 @@
 
 mod worker;
 
-pub use stampede_base::{KindLatencies, Pressure, Resources, Settings};
+pub use stampede_base::{KindLatencies, MemoryShare, Pressure, Resources, Settings, output_budget};
 pub use stampede_feed::FeedMetrics;
 pub use stampede_protocol::handshake::Durability;
 pub use stampede_replication::{self as replication, Replica};

@@ -154,6 +154,13 @@ impl<'a> Execution<'a> {
         }
     }
 
+    /// Discards what [`Self::run_operations`] has found, so that it can run again.
+    pub fn clear_outcome(&mut self) {
+        self.overdue_rows.clear();
+        self.await_overdue_rows();
+        [self.has_placeholders, self.has_large_update] = [false; _];
+    }
+
     /// Recreates the locks of the encoded `accesses` of an intent.
     pub fn load_accesses(&mut self, rows: &Store, accesses: &'a [u8]) {
         let records = AccessRecord::iterate(accesses);

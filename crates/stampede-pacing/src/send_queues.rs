@@ -77,6 +77,15 @@ impl<K: Copy + Eq + Hash> SendQueues<K> {
         self.queues[..self.indexes.len()].iter_mut().filter(|queue| !queue.frames.is_empty())
     }
 
+    /// Frees the large buffers that hold no output.
+    pub fn release_memory(&mut self) {
+        for queue in self.queues.iter_mut().take(LARGE_QUEUE_COUNT) {
+            if queue.frames.is_empty() && queue.frames.capacity() > SMALL_CAPACITY_BYTES {
+                queue.frames = Vec::new();
+            }
+        }
+    }
+
     /// Passes the output that is due to `write`. Returns when more is.
     pub fn write_due_output(
         &mut self,
@@ -130,5 +139,7 @@ mod tests {
         queues.write_due_output(&mut SendPolicy::default(), Timestamp(1_000_000), |_, _| {});
         let capacity_bytes: usize = queues.queues.iter().map(|queue| queue.frames.capacity()).sum();
         assert!(capacity_bytes < 32 << 20, "the queues keep {capacity_bytes} bytes");
+        queues.release_memory();
+        assert!(queues.queues.iter().all(|queue| queue.frames.capacity() <= SMALL_CAPACITY_BYTES));
     }
 }

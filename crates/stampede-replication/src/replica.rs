@@ -125,6 +125,11 @@ impl Replica {
         self.consensus.get_primary().map_or(0, Primary::count_outputs_in_flight)
     }
 
+    /// Returns the size of the outputs that wait for replication.
+    pub fn count_held_bytes(&self) -> usize {
+        self.consensus.get_primary().map_or(0, Primary::count_bytes_in_flight)
+    }
+
     /// Returns whether the replica is a stalled primary that has no room for more held outputs.
     #[inline]
     pub fn is_gate_full(&self) -> bool {

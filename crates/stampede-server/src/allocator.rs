@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
 use tokio::time::timeout;
 
-use crate::growth::get_memory_limit;
+use crate::growth::{compute_sample_interval, get_memory_limit};
 use crate::memory::read_resident_bytes;
 use crate::state::ServerState;
 use crate::system::read_process_cpu_time;
@@ -29,7 +30,8 @@ const SCARCE_MEMORY_PERCENT: u64 = 80;
 /// If it also grows by this share, it does not wait for the end of the interval. Otherwise the freed
 /// buffers of large requests would bring it to its limit, where it refuses inserts.
 const URGENT_GROWTH_PERCENT: u64 = 3;
-const GROWTH_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The same above the limit, whose allowance does not grow with it.
+const URGENT_EXCESS_GROWTH_BYTES: u64 = MAX_MEMORY_EXCESS_BYTES / 8;
 
 /// Stops mimalloc from returning memory on the workers. Call it before any other thread starts.
 #[expect(unsafe_code, reason = "mimalloc has no safe wrapper for its options")]
@@ -56,13 +58,18 @@ pub(crate) fn return_free_pages() {
 pub(crate) async fn purge_free_memory(state: Arc<ServerState>) {
     let read_memory = || read_resident_bytes().unwrap_or(0);
     loop {
-        let percent_bytes = get_memory_limit(&state) / 100;
+        let limit_bytes = get_memory_limit(&state);
+        let percent_bytes = limit_bytes / 100;
         let (start_cpu_time, start_bytes) = (read_process_cpu_time(), read_memory());
         let scarce_bytes = percent_bytes * SCARCE_MEMORY_PERCENT;
-        let urgent_bytes = scarce_bytes.max(start_bytes + percent_bytes * URGENT_GROWTH_PERCENT);
+        let urgent_bytes = (scarce_bytes.max(start_bytes + percent_bytes * URGENT_GROWTH_PERCENT))
+            .min(limit_bytes.max(start_bytes + URGENT_EXCESS_GROWTH_BYTES));
         let wait_for_growth = async {
-            while read_memory() <= urgent_bytes {
-                state.wait_for_tick(GROWTH_CHECK_INTERVAL).await;
+            while let resident_bytes = read_memory()
+                && resident_bytes <= urgent_bytes
+            {
+                let interval = compute_sample_interval(&state, resident_bytes, limit_bytes);
+                state.wait_for_tick(interval).await;
             }
         };
         _ = timeout(CHECK_INTERVAL, wait_for_growth).await;

@@ -112,7 +112,8 @@ pub(crate) fn load_workers(
 ) -> Result<Vec<Worker>, ServerError> {
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
     let has_format_3_segments = recovery.has_format_3_segments();
-    let (cuts, reserved_fetch_bytes) = (Arc::default(), Arc::default());
+    let (cuts, reserved_fetch_bytes, output_bytes) =
+        (Arc::default(), Arc::default(), Arc::default());
     let create_worker = |worker_index| {
         let options = WorkerOptions {
             settings: options.settings.clone(),
@@ -121,6 +122,7 @@ pub(crate) fn load_workers(
             worker_index,
             cuts: std::sync::Arc::clone(&cuts),
             reserved_fetch_bytes: Arc::clone(&reserved_fetch_bytes),
+            output_bytes: Arc::clone(&output_bytes),
             seed: rand::random(),
             cluster_record: cluster_record.clone(),
         };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use stampede_core::output_budget::is_memory_scarce;
 use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
 use tokio::time::sleep;
 
@@ -21,6 +22,18 @@ const MAX_WORKER_GROWTH_BYTES_PER_US: u64 = 1000;
 /// Returns the shortest time in which the workers could store `byte_count` bytes.
 pub(crate) fn compute_min_fill_time(state: &ServerState, byte_count: u64) -> Duration {
     Duration::from_micros(byte_count / MAX_WORKER_GROWTH_BYTES_PER_US / state.workers.len() as u64)
+}
+
+/// Returns the time until the next sample of the memory. Many workers could use up the allowance above
+/// `limit_bytes` within [`SAMPLE_INTERVAL`].
+pub(crate) fn compute_sample_interval(
+    state: &ServerState,
+    resident_bytes: u64,
+    limit_bytes: u64,
+) -> Duration {
+    let free_bytes =
+        limit_bytes.saturating_sub(resident_bytes).saturating_add(MAX_MEMORY_EXCESS_BYTES);
+    SAMPLE_INTERVAL.min(compute_min_fill_time(state, free_bytes))
 }
 
 /// Returns the present memory limit in bytes.
@@ -59,16 +72,16 @@ pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
             && is_compaction_due(resident_bytes, limit_bytes);
         state.lock_resources().resident_bytes = resident_bytes;
         state.lock_resources().is_compaction_behind = is_compaction_behind;
+        let is_scarce =
+            is_memory_scarce(limit_bytes.saturating_sub(resident_bytes), state.info.worker_count);
+        state.is_memory_scarce.store(is_scarce, Ordering::Relaxed);
         let is_full = guard.check_usage(resident_bytes, || read_data_bytes(&state));
         match (state.is_out_of_memory.swap(is_full, Ordering::Relaxed), is_full) {
             (false, true) => tracing::warn!(resident_bytes, limit_bytes, "refusing growth"),
             (true, false) => tracing::info!(resident_bytes, limit_bytes, "accepting growth again"),
             _ => {}
         }
-        // Many workers could use up the allowance within one interval.
-        let free_bytes =
-            limit_bytes.saturating_sub(resident_bytes).saturating_add(MAX_MEMORY_EXCESS_BYTES);
-        state.wait_for_tick(SAMPLE_INTERVAL.min(compute_min_fill_time(&state, free_bytes))).await;
+        state.wait_for_tick(compute_sample_interval(&state, resident_bytes, limit_bytes)).await;
     }
 }
 

@@ -177,6 +177,7 @@ async fn start_threads(
         full_queue_count: Default::default(),
         guest_queue: Default::default(),
         is_out_of_memory: Default::default(),
+        is_memory_scarce: Default::default(),
         resources: stampede_core::Resources { is_address_confirmed: false, ..Default::default() }
             .into(),
         is_stopping: Default::default(),

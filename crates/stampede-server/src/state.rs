@@ -101,6 +101,7 @@ pub(crate) struct ServerState {
     /// The number of client connections that this server forwards to a peer.
     pub proxy_count: AtomicUsize,
     pub is_out_of_memory: AtomicBool,
+    pub is_memory_scarce: AtomicBool,
     pub resources: Mutex<Resources>,
     pub is_stopping: AtomicBool,
     pub refused_handshake_count: AtomicU64,

@@ -206,6 +206,7 @@ impl Cluster {
             let options = WorkerOptions {
                 cuts: Default::default(),
                 reserved_fetch_bytes: Default::default(),
+                output_bytes: Default::default(),
                 settings,
                 info,
                 incarnation,

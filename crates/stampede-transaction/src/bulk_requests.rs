@@ -1,6 +1,7 @@
 //! One partition's share of an operation on a whole table or cluster: scans, feeds and restores.
 
 use serde::de::DeserializeOwned;
+use stampede_base::output_budget::{settle_result, try_reserve_result};
 use stampede_execution::{Access, Mode, decode_row};
 use stampede_metadata::{
     AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, read_metadata, write_metadata,
@@ -36,6 +37,13 @@ pub(crate) fn handle_table_scan(
 ) -> Result<(), Error> {
     check_capacity(context)?;
     let mut reader = PageReader::new(request, context.get_clock_ms())?;
+    let is_memory_scarce = context.messenger.turn.pressure.is_memory_scarce;
+    if is_memory_scarce && !try_reserve_result(&mut context.messenger.turn.output_share) {
+        return Err(create_overload_error(
+            context,
+            "the server has no memory for more large results",
+        ));
+    }
     let Context { primary, service, locks, history, .. } = context;
     let is_row_locked = |key: Key, hash| {
         let requester = &Requester { partition: service.partition, ..Requester::default() };
@@ -46,6 +54,12 @@ pub(crate) fn handle_table_scan(
     let result =
         reader.read_page(&mut ScanContext { primary, history, is_row_locked: &is_row_locked });
     context.policies.budget.charge_work(reader.examined_bytes);
+    if is_memory_scarce {
+        settle_result(
+            &mut context.messenger.turn.output_share,
+            result.as_ref().map_or(0, Vec::len),
+        );
+    }
     hold_result(context, caller, result);
     Ok(())
 }

@@ -113,6 +113,12 @@ impl Engine {
         }
     }
 
+    /// Frees the capacity that large results have left, without waiting for a tick.
+    pub fn release_memory(&mut self) {
+        self.coordinator.release_memory();
+        self.participant.release_memory();
+    }
+
     /// Returns when the next turn is due.
     pub fn finish_turn(&mut self, now: Timestamp) -> Timestamp {
         if !self.coordinator.is_idle() || !self.participant.is_idle() {

@@ -2,6 +2,7 @@
 
 mod overdue_ranges;
 
+use stampede_base::output_budget::{settle_result, try_reserve_result};
 use stampede_execution::{Access, Execution, MAX_OVERDUE_ROW_COUNT, Mode, Source, decode_row};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::mutation::Space;
@@ -48,7 +49,9 @@ pub(crate) fn evaluate_operations<'a>(
     }
     execution.is_reservation = is_reservation;
     for _ in 0..MAX_EXPIRY_ROUND_COUNT {
-        let source = Source {
+        let is_budget_exhausted =
+            context.policies.budget.is_exhausted() || deferral == Deferral::Large;
+        let mut source = Source {
             rows: context.primary.get_state().get_store(Space::Rows),
             keys: context.primary.get_state().get_keys(),
             key_retention: context.messenger.turn.settings.key_retention,
@@ -56,10 +59,21 @@ pub(crate) fn evaluate_operations<'a>(
             write_version: context.primary.get_next_index(),
             clock_ms: context.get_clock_ms(),
             is_intent: false,
-            is_budget_exhausted: context.policies.budget.is_exhausted()
-                || deferral == Deferral::Large,
+            is_budget_exhausted: is_budget_exhausted
+                || context.messenger.turn.pressure.is_memory_scarce,
         };
-        let result = execution.run_operations(&source, operations);
+        let mut result = execution.run_operations(&source, operations);
+        // Near the memory limit, a large execution runs to its end only if the server has room for its results.
+        if source.is_budget_exhausted && !is_budget_exhausted && execution.is_large() {
+            context.policies.budget.charge_work(execution.get_work_bytes());
+            let share = &mut context.messenger.turn.output_share;
+            if try_reserve_result(share) {
+                source.is_budget_exhausted = false;
+                execution.clear_outcome();
+                result = execution.run_operations(&source, operations);
+                settle_result(share, execution.results.len());
+            }
+        }
         if source.is_budget_exhausted && execution.is_large() {
             context.record_mark(Mark::LargeExecutionDeferred);
             break;

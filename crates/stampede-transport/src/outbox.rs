@@ -233,6 +233,12 @@ impl Outbox {
         self.clients.write_due_output(&mut self.policy, now, write)
     }
 
+    /// Frees the capacity that large frames have left in the queues.
+    pub fn release_memory(&mut self) {
+        self.servers.release_memory();
+        self.clients.release_memory();
+    }
+
     #[inline(always)]
     fn write(
         &mut self,

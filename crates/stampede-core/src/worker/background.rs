@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use stampede_base::MemoryShare;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
 use super::PartitionTable;
 use super::checkpoints::CheckpointQueue;
 use super::compaction::CompactionPass;
-use super::fetch_reservation::FetchReservation;
 use super::log_eviction::enforce_log_budget;
 use crate::Environment;
 use crate::replication::FetchAdmission;
@@ -32,7 +32,7 @@ const MAX_FETCH_BACKOFF: Duration = Duration::from_secs(10);
 /// The queues of a worker's bulk work.
 pub struct BackgroundWork {
     running_fetches: Vec<PartitionId>,
-    fetch_reservation: FetchReservation,
+    fetch_reservation: MemoryShare,
     /// No fetch starts before this time. The primaries repeat their requests, so it needs no timer.
     next_fetch_at: Timestamp,
     /// The pause after the next fetch for which the disk has no space.
@@ -45,7 +45,7 @@ impl BackgroundWork {
     pub fn new(reserved_fetch_bytes: Arc<AtomicU64>, now: Timestamp) -> Self {
         Self {
             running_fetches: Vec::new(),
-            fetch_reservation: FetchReservation::new(reserved_fetch_bytes),
+            fetch_reservation: MemoryShare::new(reserved_fetch_bytes),
             next_fetch_at: now,
             fetch_backoff: Duration::ZERO,
             checkpoints: CheckpointQueue::default(),
@@ -144,9 +144,7 @@ impl BackgroundWork {
         });
         let byte_count =
             estimate_image_bytes(self.running_fetches.iter().chain(unloaded_id), partitions);
-        if byte_count > 0 || !self.fetch_reservation.is_empty() {
-            self.fetch_reservation.replace_bytes(byte_count);
-        }
+        self.fetch_reservation.set_bytes(byte_count);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The lower layers of one worker, from which it lends each state machine a narrow context.
 
-use stampede_base::Turn;
+use stampede_base::{MemoryShare, Turn};
 use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
 use stampede_replication::{Context, ReplicaInspector, SharedResources, View};
@@ -39,6 +39,7 @@ impl Environment {
         Self {
             turn: Turn {
                 cuts: options.cuts.clone(),
+                output_share: MemoryShare::new(options.output_bytes.clone()),
                 ..Turn::new(member, *worker_index, settings.clone(), options.seed, now)
             },
             view,

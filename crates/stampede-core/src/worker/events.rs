@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use stampede_base::MemoryShare;
 use stampede_protocol::commit::CommitClock;
 use stampede_protocol::forwarding::ResponseKey;
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -53,6 +54,8 @@ pub struct LocalBatch {
     /// The receiver handles these before the frames.
     pub(super) events: Vec<LocalEvent>,
     pub(super) frames: Option<LocalFrames>,
+    /// Counts large `frames` as output of the server until the receiver takes them.
+    pub(super) output_share: Option<MemoryShare>,
 }
 
 /// The events that this turn has sent.
@@ -93,6 +96,10 @@ impl EventOutbox {
         frames: Option<LocalFrames>,
     ) -> Option<LocalBatch> {
         let events = std::mem::take(&mut self.queues[usize::from(worker_index)]);
-        (frames.is_some() || !events.is_empty()).then_some(LocalBatch { events, frames })
+        (frames.is_some() || !events.is_empty()).then_some(LocalBatch {
+            events,
+            frames,
+            output_share: None,
+        })
     }
 }

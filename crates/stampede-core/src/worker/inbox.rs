@@ -121,6 +121,11 @@ impl Worker {
         for event in batch.events {
             self.handle_event(event);
         }
+        if let Some(batch_share) = batch.output_share {
+            // The frames count until the end of this turn, which passes them to their sockets.
+            let share = &mut self.environment.turn.output_share;
+            share.set_bytes(share.get_own_bytes() + batch_share.get_own_bytes());
+        }
         let Some(batch) = batch.frames else { return };
         for (action, bytes) in batch.get_frames().iterate() {
             let Environment { turn, outbox, .. } = &mut self.environment;

@@ -13,7 +13,6 @@ mod cuts;
 mod dispatch;
 mod environment;
 mod events;
-mod fetch_reservation;
 mod forwarding;
 mod inbox;
 mod ingress;
@@ -79,6 +78,8 @@ pub struct WorkerOptions {
     pub cuts: Arc<SharedCuts>,
     /// The memory for the images that are being fetched. The same for all workers of one process, and initially 0.
     pub reserved_fetch_bytes: Arc<AtomicU64>,
+    /// The server's [output](stampede_base::output_budget). The same for all workers of one process, and initially 0.
+    pub output_bytes: Arc<AtomicU64>,
     /// The index of the worker within its server.
     pub worker_index: u16,
     /// Seeds all of the worker's randomness.

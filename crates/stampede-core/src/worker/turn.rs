@@ -13,6 +13,7 @@
 
 use std::time::Duration;
 
+use stampede_base::output_budget::count_output_bytes;
 use stampede_base::{DiskBatch, Pressure};
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::ServerId;
@@ -96,6 +97,7 @@ impl Worker {
         let cut_deadline = self.cuts.finish_turn(&mut self.environment).min(floor_deadline);
         self.persist_records(io);
         let output_deadline = self.transmit_output(io).min(receipt_deadline).min(cut_deadline);
+        self.count_held_results();
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
     }
 
@@ -297,7 +299,22 @@ impl Worker {
         });
         let client_deadline = outbox
             .drain_clients(turn.now, |id, frames| io.transmit_output(Output::Client(id, frames)));
+        if turn.pressure.is_memory_scarce {
+            outbox.release_memory();
+            self.engine.release_memory();
+        }
         server_deadline.min(client_deadline)
+    }
+
+    /// Limits this worker's share of the server's output to what its primaries still hold.
+    #[inline]
+    fn count_held_results(&mut self) {
+        let share = &mut self.environment.turn.output_share;
+        if share.get_own_bytes() > 0 {
+            let sizes =
+                self.partitions.iterate().map(|partition| partition.replica.count_held_bytes());
+            share.set_bytes(sizes.map(count_output_bytes).sum());
+        }
     }
 
     fn iterate_other_workers(&self) -> impl Iterator<Item = u16> + use<> {
@@ -306,7 +323,14 @@ impl Worker {
     }
 
     fn transmit_batch(&mut self, worker_index: u16, io: &mut impl TurnIo) {
-        if let Some(batch) = self.take_batch(worker_index) {
+        if let Some(mut batch) = self.take_batch(worker_index) {
+            let turn = &self.environment.turn;
+            if turn.pressure.is_memory_scarce
+                && let Some(frames) = &batch.frames
+                && let byte_count @ 1.. = count_output_bytes(frames.get_frames().get_byte_count())
+            {
+                batch.output_share = Some(turn.output_share.create_sibling(byte_count));
+            }
             io.transmit_output(Output::Worker(worker_index, batch));
         }
     }

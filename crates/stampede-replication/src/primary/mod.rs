@@ -200,6 +200,11 @@ impl Primary {
         if self.is_stalled { 0 } else { self.gate.get_response_count() }
     }
 
+    /// Returns the size of the held outputs, unless the primary is stalled and so takes no new work.
+    pub fn count_bytes_in_flight(&self) -> usize {
+        if self.is_stalled { 0 } else { self.gate.get_byte_count() }
+    }
+
     /// Returns whether the primary is stalled, and has no room for more held outputs.
     #[inline]
     pub fn is_gate_full(&self) -> bool {

@@ -17,8 +17,8 @@ use super::tls::{HEADROOM_BYTES, RecordLayer};
 
 /// An empty buffer above this capacity is freed.
 const MAX_IDLE_CAPACITY: usize = 16 << 10;
-/// The capacity that [`StreamBuffers`] keeps after a large write.
-const MAX_SHARED_CAPACITY: usize = 1 << 20;
+/// A longer write is encoded in parts, so that [`StreamBuffers`] holds no copy of it.
+const MAX_ENCODED_BYTES: usize = 480 << 10;
 
 /// The buffers that all streams of a thread use in turn, so that they stay in the cache.
 #[derive(Default)]
@@ -158,8 +158,12 @@ impl Stream {
         Ok(read_bytes)
     }
 
-    /// Writes `plaintext` with at most one system call, and buffers the remainder.
+    /// Writes `plaintext`, and buffers the remainder. A short one takes at most one system call.
     pub fn send(&mut self, buffers: &mut StreamBuffers, plaintext: &[u8]) -> io::Result<()> {
+        plaintext.chunks(MAX_ENCODED_BYTES).try_for_each(|part| self.send_part(buffers, part))
+    }
+
+    fn send_part(&mut self, buffers: &mut StreamBuffers, plaintext: &[u8]) -> io::Result<()> {
         let ciphertext = &mut buffers.ciphertext;
         let result = match (&mut self.tls, &mut self.checksums) {
             (Some(tls), _) => tls.seal_records(plaintext, ciphertext),
@@ -171,7 +175,6 @@ impl Stream {
         };
         let result = result.and_then(|()| self.write_bytes(ciphertext));
         ciphertext.clear();
-        ciphertext.shrink_to(MAX_SHARED_CAPACITY);
         result
     }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
-use stampede_core::{ClientHandle, Origin};
+use stampede_core::output_budget::{MAX_SERVER_OUTPUT_BYTES, count_output_bytes};
+use stampede_core::{ClientHandle, MemoryShare, Origin};
 use stampede_credentials::TokenGrant;
 use stampede_protocol::frame::FrameError;
 use stampede_protocol::limits::MAX_FRAME_BYTES;
@@ -29,6 +30,8 @@ const MAX_OUTPUT_BYTES: usize = 256 << 20;
 const _: () = assert!(MAX_OUTPUT_BYTES >= 2 * MAX_FRAME_BYTES);
 /// Above the buffer budget, clients that have made no progress for this time are closed.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// While large results wait for memory, a client whose output has waited this long counts as stalled.
+const SLOW_OUTPUT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Above this multiple of the buffer budget, clients are closed even if they make progress.
 const HARD_BUDGET_FACTOR: usize = 4;
 /// How long the input after an invalid frame is discarded, so that no reset overtakes the error.
@@ -77,6 +80,10 @@ struct Connection {
     rejected_at: Option<Timestamp>,
     /// The sent and the buffered input bytes at the last sweep, and when they last changed.
     progress: ((u64, usize), Timestamp),
+    /// The sent bytes at which the output of an earlier sweep will have left, and the time of that sweep.
+    output_mark: (u64, Timestamp),
+    /// The buffers of a client, as a part of the server's output.
+    output_share: MemoryShare,
 }
 
 impl Connection {
@@ -106,10 +113,21 @@ impl Connection {
     /// Returns the client and its new state, if its output has become or ceased to be congested.
     fn update_congestion(&mut self) -> Option<(ClientHandle, bool)> {
         let Origin::Client(client) = self.origin else { return None };
+        self.count_buffers();
         let limit = if self.is_congested { CLIENT_PAUSE_BYTES } else { CLIENT_CONGESTION_BYTES };
         let is_congested = self.stream.get_output_bytes() > limit;
         (std::mem::replace(&mut self.is_congested, is_congested) != is_congested)
             .then_some((client, is_congested))
+    }
+
+    /// Updates the `output_share` of a client, and frees the large buffers that it has emptied.
+    fn count_buffers(&mut self) {
+        let byte_count =
+            count_output_bytes(self.stream.get_input_bytes() + self.stream.get_output_bytes());
+        if byte_count < self.output_share.get_own_bytes() {
+            self.stream.shrink_buffers();
+        }
+        self.output_share.set_bytes(byte_count);
     }
 
     fn is_paused(&self) -> bool {
@@ -138,6 +156,8 @@ pub(super) struct Connections {
     closed: Vec<ClosedConnection>,
     /// The memory that the buffers of all clients may hold before stalled ones are closed.
     buffer_budget: usize,
+    /// The empty part of the server's output from which each connection derives its own.
+    output_share: MemoryShare,
     /// The clients whose congestion has changed since the core was last told, oldest first.
     pub congestion_changes: Vec<(ClientHandle, bool)>,
     /// The clients that read their output, but so slowly that their requests are not read.
@@ -148,7 +168,7 @@ pub(super) struct Connections {
 }
 
 impl Connections {
-    pub fn new(registry: Registry, buffer_budget: usize) -> Self {
+    pub fn new(registry: Registry, buffer_budget: usize, output_share: MemoryShare) -> Self {
         Self {
             registry,
             connections: FxHashMap::default(),
@@ -158,6 +178,7 @@ impl Connections {
             active_peer_ids: Vec::new(),
             closed: Vec::new(),
             buffer_budget,
+            output_share,
             congestion_changes: Vec::new(),
             slow_readers: Vec::new(),
             is_coalescing: false,
@@ -199,6 +220,8 @@ impl Connections {
             last_read: now,
             rejected_at: None,
             progress: ((0, 0), now),
+            output_mark: (0, now),
+            output_share: self.output_share.create_sibling(0),
         };
         self.connections.insert(id, connection);
         self.apply_result(id, result);
@@ -357,7 +380,10 @@ impl Connections {
     }
 
     /// Frees idle buffers, closes rejected connections, and enforces the buffer budget.
-    pub fn sweep_connections(&mut self, now: Timestamp) {
+    /// Near the memory limit, the `worker_count` workers of the server also share one budget.
+    pub fn sweep_connections(&mut self, now: Timestamp, is_memory_scarce: bool, worker_count: u16) {
+        let server_bytes = if is_memory_scarce { self.output_share.get_total_bytes() } else { 0 };
+        let is_server_full = server_bytes >= MAX_SERVER_OUTPUT_BYTES;
         let (mut expired, mut holders) = (Vec::new(), Vec::new());
         for (&id, connection) in &mut self.connections {
             let (is_client, is_paused) = (connection.is_client(), connection.is_paused());
@@ -368,6 +394,10 @@ impl Connections {
                 if let (Origin::Client(client), true) = (connection.origin, is_paused) {
                     self.slow_readers.push(client);
                 }
+            }
+            if stream.get_sent_bytes() >= connection.output_mark.0 {
+                connection.output_mark =
+                    (stream.get_sent_bytes() + stream.get_output_bytes() as u64, now);
             }
             stream.shrink_buffers();
             match connection.rejected_at {
@@ -380,12 +410,41 @@ impl Connections {
             }
             let buffered_bytes = stream.get_input_bytes() + stream.get_output_bytes();
             if is_client && buffered_bytes > 0 {
-                let is_stalled = now - connection.progress.1 >= STALL_TIMEOUT;
+                let is_stalled = now - connection.progress.1 >= STALL_TIMEOUT
+                    || is_server_full && now - connection.output_mark.1 >= SLOW_OUTPUT_TIMEOUT;
                 holders.push(BufferHolder { is_stalled, buffered_bytes, id });
             }
+            if is_client {
+                connection.count_buffers();
+            }
         }
-        select_evictions(holders, self.buffer_budget).for_each(|id| self.evict_connection(id));
+        let limits = BufferLimits::new(self.buffer_budget, server_bytes, worker_count);
+        select_evictions(holders, limits).for_each(|id| self.evict_connection(id));
         expired.into_iter().for_each(|id| self.close(id));
+    }
+}
+
+/// The buffered bytes of one worker above which it closes clients.
+#[derive(Clone, Copy)]
+struct BufferLimits {
+    stalled_bytes: usize,
+    hard_bytes: usize,
+}
+
+impl BufferLimits {
+    /// `server_bytes` is the output of all workers if the server is near its memory limit, and otherwise 0.
+    fn new(budget: usize, server_bytes: u64, worker_count: u16) -> Self {
+        let [stalled_bytes, hard_bytes] = [1, HARD_BUDGET_FACTOR].map(|factor| {
+            let max_server_bytes = factor as u64 * MAX_SERVER_OUTPUT_BYTES;
+            // Half of an equal share leaves room for new results.
+            let share = (max_server_bytes / 2 / u64::from(worker_count)) as usize;
+            if server_bytes < max_server_bytes {
+                factor * budget
+            } else {
+                share.min(factor * budget)
+            }
+        });
+        Self { stalled_bytes, hard_bytes }
     }
 }
 
@@ -399,12 +458,12 @@ struct BufferHolder {
 
 fn select_evictions(
     mut holders: Vec<BufferHolder>,
-    budget: usize,
+    limits: BufferLimits,
 ) -> impl Iterator<Item = ConnectionId> {
     let mut total_bytes: usize = holders.iter().map(|holder| holder.buffered_bytes).sum();
     holders.sort_unstable();
     holders.into_iter().rev().map_while(move |holder| {
-        let limit = if holder.is_stalled { budget } else { HARD_BUDGET_FACTOR * budget };
+        let limit = if holder.is_stalled { limits.stalled_bytes } else { limits.hard_bytes };
         let is_evicted = total_bytes > limit;
         total_bytes -= holder.buffered_bytes;
         is_evicted.then_some(holder.id)
@@ -419,7 +478,15 @@ mod tests {
         let holders = holders.iter().zip(0..).map(|(&(is_stalled, buffered_bytes), id)| {
             BufferHolder { is_stalled, buffered_bytes, id }
         });
-        select_evictions(holders.collect(), budget).collect()
+        select_evictions(holders.collect(), BufferLimits::new(budget, 0, 1)).collect()
+    }
+
+    #[test]
+    fn workers_of_a_full_server_share_one_buffer_budget() {
+        for (server_mib, expected_mib) in [(31, [32, 128]), (32, [1, 128]), (128, [1, 4])] {
+            let limits = BufferLimits::new(32 << 20, server_mib << 20, 16);
+            assert_eq!([limits.stalled_bytes >> 20, limits.hard_bytes >> 20], expected_mib);
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mio::Registry;
-use stampede_core::{Output, Pressure, TurnIo, Worker};
+use stampede_core::{MemoryShare, Output, Pressure, TurnIo, Worker};
 use stampede_protocol::time::Timestamp;
 use stampede_wal::DiskBatch;
 use tokio::sync::mpsc;
@@ -54,12 +54,13 @@ impl WorkerIo {
         state: Arc<ServerState>,
         registry: &Registry,
         mailbox: Mailbox<Message>,
+        output_share: MemoryShare,
     ) -> std::io::Result<Self> {
         let now = state.read_clock();
         Ok(Self {
             now,
             mailbox,
-            network: Network::new(index, Arc::clone(&state), registry.try_clone()?),
+            network: Network::new(index, Arc::clone(&state), registry.try_clone()?, output_share),
             disk: WorkerDisk::new(index, Arc::clone(&state), registry),
             state,
             load: LoadMeter::new(now),
@@ -197,6 +198,7 @@ impl TurnIo for WorkerIo {
     fn measure_pressure(&self) -> Pressure {
         Pressure {
             is_out_of_memory: self.state.is_out_of_memory.load(Ordering::Relaxed),
+            is_memory_scarce: self.state.is_memory_scarce.load(Ordering::Relaxed),
             is_out_of_disk_space: self.state.disk.is_out_of_space.load(Ordering::Relaxed),
             log: self.state.disk.get_pressure(),
             unstable_bytes: 0,

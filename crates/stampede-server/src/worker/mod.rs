@@ -14,6 +14,7 @@ mod sharing_policy;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mio::{Events, Poll};
@@ -99,10 +100,11 @@ impl WorkerLoop {
         (poll, mailbox): (Poll, Mailbox<Message>),
     ) -> std::io::Result<Self> {
         let now = state.read_clock();
+        let output_share = core.get_environment().turn.output_share.create_sibling(0);
         Ok(Self {
             index,
             core,
-            io: WorkerIo::new(index, Arc::clone(&state), poll.registry(), mailbox)?,
+            io: WorkerIo::new(index, Arc::clone(&state), poll.registry(), mailbox, output_share)?,
             state,
             poll,
             events: Events::with_capacity(EVENT_CAPACITY),
@@ -218,7 +220,8 @@ impl WorkerLoop {
         self.core.set_resources(*self.state.lock_resources());
         self.next_load_period = now + LOAD_INTERVAL;
         if now >= self.next_sweep {
-            connections.sweep_connections(now);
+            let is_memory_scarce = self.state.is_memory_scarce.load(Ordering::Relaxed);
+            connections.sweep_connections(now, is_memory_scarce, self.state.info.worker_count);
             self.io.network.open_next_links(&self.core);
             self.next_sweep = now + SWEEP_INTERVAL;
         }

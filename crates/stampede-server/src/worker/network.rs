@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use mio::Registry;
 use rustc_hash::FxHashMap;
-use stampede_core::{ClientHandle, Origin, Worker};
+use stampede_core::{ClientHandle, MemoryShare, Origin, Worker};
 use stampede_protocol::frame::write_frame;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
@@ -37,14 +37,19 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub fn new(worker_index: u16, state: Arc<ServerState>, registry: Registry) -> Self {
+    pub fn new(
+        worker_index: u16,
+        state: Arc<ServerState>,
+        registry: Registry,
+        output_share: MemoryShare,
+    ) -> Self {
         let share = state.options.memory_limit_bytes / u64::from(state.info.worker_count);
         let buffer_budget =
             (share / BUFFER_BUDGET_DIVISOR).clamp(MIN_BUFFER_BUDGET_BYTES, MAX_BUFFER_BUDGET_BYTES);
         Self {
             worker_index,
             state,
-            connections: Connections::new(registry, buffer_budget as usize),
+            connections: Connections::new(registry, buffer_budget as usize, output_share),
             multiplexers: Multiplexers::default(),
             links: FxHashMap::default(),
             pending_dials: Vec::new(),

@@ -142,7 +142,8 @@ impl Server {
         let is_durable = options.settings.durability == Durability::Disk;
         let log_options = LogOptions { is_durable, seed: rng.random(), ..options.log };
         let create_workers = |cluster_record: Option<Vec<u8>>| {
-            let (cuts, reserved_fetch_bytes) = (Arc::default(), Arc::default());
+            let (cuts, reserved_fetch_bytes, output_bytes) =
+                (Arc::default(), Arc::default(), Arc::default());
             let create_worker = |worker_index| {
                 let worker_options = WorkerOptions {
                     settings: Settings {
@@ -154,6 +155,7 @@ impl Server {
                     worker_index,
                     cuts: Arc::clone(&cuts),
                     reserved_fetch_bytes: Arc::clone(&reserved_fetch_bytes),
+                    output_bytes: Arc::clone(&output_bytes),
                     seed: rng.random(),
                     cluster_record: cluster_record.clone(),
                 };

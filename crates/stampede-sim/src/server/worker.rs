@@ -131,6 +131,7 @@ impl WorkerThread {
             io,
             pressure: Pressure {
                 is_out_of_memory: self.is_out_of_memory,
+                is_memory_scarce: self.is_out_of_memory,
                 log: self.log_pressure,
                 busy_fraction: self.busy_fraction,
                 idle_time: self.idle_time,

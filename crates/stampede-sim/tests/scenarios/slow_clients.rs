@@ -105,3 +105,57 @@ fn large_results_wait_for_the_stalled_worker_of_their_connection() {
     assert!(min_bytes < 12 << 20, "reads during the stalls: {stalled_read_counts:?}");
     simulation.audit();
 }
+
+#[test]
+fn workers_at_the_memory_limit_share_one_budget_for_large_results() {
+    const ROW_BYTES: usize = 1_000_000;
+    const ROW_COUNT: usize = 4;
+    let mut simulation = create_cluster(19, 32);
+    let server = simulation.list_servers()[0];
+    let mut partitions = Vec::from_iter((0..32).map(PartitionId));
+    partitions.retain(|&partition| simulation.find_primary(partition) == Some(server));
+    let keys = Vec::from_iter(partitions.iter().map(|&partition| simulation.find_key(partition)));
+    let mut reads = Vec::new();
+    for key in &keys {
+        let (mut write, mut read) = (Transaction::new(), Transaction::new());
+        write.put(("rows", key), &Row::new().with("payload", "x".repeat(ROW_BYTES)));
+        simulation.execute(0, &write).unwrap();
+        (0..ROW_COUNT).for_each(|_| read.get(("rows", key)));
+        reads.push(read);
+    }
+    let clients = [(); 40].map(|()| simulation.add_client(&[server]));
+    for client_index in clients {
+        simulation.execute(client_index, &create_read(&[&keys[0]])).unwrap();
+    }
+    let count_reads = |simulation: &Simulation| -> u64 {
+        let workers = simulation.iterate_workers(server);
+        workers.map(|worker| worker.get_metrics().transactions.read_only_count).sum()
+    };
+    let start_count = count_reads(&simulation);
+
+    // The results stay in the output gates while the followers answer nothing.
+    simulation.set_out_of_memory(server, true);
+    for follower in simulation.list_servers().into_iter().filter(|&other| other != server) {
+        for worker_index in 0..simulation.iterate_workers(follower).count() {
+            simulation.stall_worker(follower, worker_index, Duration::from_millis(160));
+        }
+    }
+    let requests = clients.into_iter().zip(reads.iter().cycle());
+    let tickets =
+        Vec::from_iter(requests.map(|(index, read)| simulation.start_transaction(index, read)));
+    simulation.run_for(Duration::from_millis(150));
+    let held_bytes = (count_reads(&simulation) - start_count) * (ROW_COUNT * ROW_BYTES) as u64;
+    assert!(
+        held_bytes > 0 && held_bytes < 40 << 20,
+        "the server holds {held_bytes} bytes of results"
+    );
+
+    for ticket in tickets {
+        simulation.wait_for_transaction(ticket).expect("the reads resume after the stall");
+    }
+    simulation.run_for(Duration::from_millis(100));
+    let worker = simulation.iterate_workers(server).next().unwrap();
+    assert_eq!(worker.get_environment().turn.output_share.get_total_bytes(), 0);
+    simulation.set_out_of_memory(server, false);
+    simulation.audit();
+}

@@ -528,6 +528,11 @@ impl Coordinator {
         });
         self.reads.schedule_checks(now, schedule);
         self.attempts.release_memory();
+        self.release_memory();
+    }
+
+    /// Frees the capacity that a large result has left.
+    pub fn release_memory(&mut self) {
         stampede_base::shrink_buffer(&mut self.results);
     }
 

@@ -215,6 +215,11 @@ impl Participant {
         });
         self.reads.schedule_checks(now, schedule);
         self.entries.index.release_memory();
+        self.release_memory();
+    }
+
+    /// Frees the capacity that a large result has left.
+    pub fn release_memory(&mut self) {
         stampede_base::shrink_buffer(&mut self.results);
     }
 

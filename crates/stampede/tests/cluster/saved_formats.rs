@@ -55,6 +55,7 @@ fn check_data_directory(format_name: &str) {
     let options = WorkerOptions {
         cuts: Default::default(),
         reserved_fetch_bytes: Default::default(),
+        output_bytes: Default::default(),
         settings: Settings::default(),
         info: ServerInfo { id: ServerId(1), address, http_address, zone, worker_count: 1 },
         incarnation: Incarnation(1),
