@@ -29,6 +29,8 @@ pub struct RateSample {
 struct PeerRate {
     member: Member,
     window_start: RateSample,
+    /// [`LifetimeClock::gain_us`] at `window_start`.
+    start_gain_us: f64,
     received_at: Timestamp,
     /// The share of this host's time that does not pass on the peer.
     rate_error: f64,
@@ -83,12 +85,13 @@ impl LifetimeClock {
             return self.peers.push(PeerRate {
                 member,
                 window_start: sample,
+                start_gain_us: self.gain_us,
                 received_at: now,
                 rate_error,
             });
         };
         peer.received_at = now;
-        let start = peer.window_start;
+        let (start, start_gain_us) = (peer.window_start, peer.start_gain_us);
         let peer_elapsed = sample.peer_time - start.peer_time;
         if peer_elapsed < settings.keepalive_interval / 2 {
             return;
@@ -105,13 +108,18 @@ impl LifetimeClock {
             0.0
         };
         if peer_elapsed >= window {
-            peer.window_start = sample;
+            (peer.window_start, peer.start_gain_us) = (sample, self.gain_us);
         }
         let mut errors = Vec::from_iter(self.peers.iter().map(|peer| peer.rate_error).chain([0.0]));
         errors.sort_unstable_by(f64::total_cmp);
         let rate_error = errors[errors.len() / 2];
         if self.rate_error == 0.0 && rate_error > 0.0 {
             tracing::warn!(rate_error, "the monotonic clock is faster than those of the peers");
+        }
+        // Estimates and lifetimes that began before the proof include the gain since the start of the window.
+        if rate_error > self.rate_error {
+            let window_us = now.count_us_since(start.sent_at) as f64;
+            self.gain_us = self.gain_us.max(start_gain_us + rate_error * window_us);
         }
         self.rate_error = rate_error;
     }
@@ -123,13 +131,13 @@ mod tests {
 
     use super::*;
 
-    /// Returns the ms that the clock counts in the last 10 of 20 s. Each of `rates` is that of a monotonic clock,
-    /// the host's first.
-    fn measure_ten_seconds(rates: [f64; 3], round_trip_us: u64) -> u64 {
+    /// Returns the readings of the clock at intervals of 0.5 s. Each of `rates` is that of a monotonic clock, the
+    /// host's first.
+    fn list_readings(rates: [f64; 3], round_trip_us: u64) -> Vec<Timestamp> {
         let (mut clock, shared_gain_us) = (LifetimeClock::default(), AtomicU64::default());
         let read_clock =
             |index: usize, time_us: u64| Timestamp((time_us as f64 * rates[index]) as u64);
-        let times = Vec::from_iter((0..=40).map(|step| {
+        Vec::from_iter((0..=40).map(|step| {
             let [sent_at, received_at] =
                 [0, round_trip_us].map(|delay_us| read_clock(0, step * 500_000 + delay_us));
             clock.advance_time(received_at, &shared_gain_us);
@@ -143,8 +151,22 @@ mod tests {
                 );
             }
             clock.get_time()
-        }));
+        }))
+    }
+
+    /// Returns the ms that the clock counts in the last 10 of 20 s.
+    fn measure_ten_seconds(rates: [f64; 3], round_trip_us: u64) -> u64 {
+        let times = list_readings(rates, round_trip_us);
         (times[40] - times[20]).as_millis() as u64
+    }
+
+    #[test]
+    fn fast_clock_returns_what_it_has_gained_before_its_first_measurement() {
+        let times = list_readings([1.05, 1.0, 1.0], 200);
+        for step in 2..=40 {
+            let excess_us = (times[step] - times[0]).as_micros() as i64 - step as i64 * 500_000;
+            assert!((-10_000..=0).contains(&excess_us), "step={step}, excess_us={excess_us}");
+        }
     }
 
     #[test]
