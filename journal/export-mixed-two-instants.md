@@ -9,8 +9,8 @@
 **Fix.** A capture ends only at a certified cut (R30), as a strict read does. Its polls make the servers run cuts. Each page lists the recent ones for which its partition passes the checks of such a read, and the capture takes the newest that all partitions list.
 Servers keep every fourth cut for two seconds, so that polls at different times find a common one. The tester's script then found 0 of 48.
 
-A cluster can fail to certify for long, as beside a very slow server, and needs its backups most then. So once all partitions have answered for 8 polls without a common cut, or 50 for an export, the capture logs a warning and uses the resolved timestamp, as it does with servers of 0.2.0.
-An outage does not count, so the end before a failure of the cluster stays certified.
+A cluster can fail to certify for long, as beside a very slow server, and needs its backups most then. So once all partitions have answered for 8 polls without a common cut, or 50 for an export, the capture logged a warning and used the resolved timestamp, as it does with servers of 0.2.0.
+That fallback could still give a wrong answer, and [has been replaced](moving-primaries-prevented-cuts.md).
 
 **Tests.** `no_cut_has_a_commit_without_an_earlier_one_of_a_server_whose_clock_is_ahead`, and the unit tests of `CertifiedCuts`.
 

@@ -11,4 +11,4 @@ A server that has missed three cuts is probed, because a worker may share no par
 
 **Cost.** While cuts run beside an unreachable server, each notice is sent twice more. Beside a failed link, an output that waits for a cut waits for two hops.
 
-**Limits.** If both relays lack a link to the target, or primaries change in every poll interval, as in a drain, a capture still falls back to an uncertified cut, with the warning.
+**Limits.** If both relays lack a link to the target, a capture waits until its cut is [overdue](moving-primaries-prevented-cuts.md).

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::frame::{decode, read_trailing_field};
 use crate::handshake::AccessLevel;
-use crate::id::{ClientGeneration, ClusterId, LogIndex, LogPosition};
+use crate::id::{ClientGeneration, ClusterId, Incarnation, LogIndex, LogPosition};
 use crate::mutation::{Mutation, Space};
 use crate::time::CommitTimestamp;
 
@@ -29,6 +29,9 @@ pub struct ReaderRecord {
     /// cluster version 2.
     #[serde(deserialize_with = "read_trailing_field")]
     pub history: Vec<(LogIndex, u64)>,
+    /// The processes of those primaries, each with a timestamp that it has issued above all earlier entries.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub processes: Vec<(Incarnation, CommitTimestamp)>,
 }
 
 impl ReaderRecord {
@@ -36,6 +39,17 @@ impl ReaderRecord {
     pub fn from_mutation(mutation: Mutation) -> Option<Self> {
         (mutation.space == Space::Metadata && mutation.group == LOG_READERS_GROUP)
             .then(|| mutation.value.and_then(|value| decode(value).ok()).unwrap_or_default())
+    }
+
+    /// Returns whether the sorted `members` of a cut at `timestamp` include every primary since before the cut.
+    pub fn has_only_member_primaries(
+        &self,
+        timestamp: CommitTimestamp,
+        members: &[Incarnation],
+    ) -> bool {
+        (self.processes.iter().rev())
+            .take_while(|(process, _)| members.binary_search(process).is_ok())
+            .any(|&(_, start)| start <= timestamp)
     }
 
     /// Returns the id of the primary that has logged the entry `index`, or 0.
@@ -74,6 +88,9 @@ pub struct LogRead {
     /// Whether the servers should run cuts for a while (R30).
     #[serde(deserialize_with = "read_trailing_field")]
     pub demands_cuts: bool,
+    /// Whether the reader has long found no certified cut, so that the servers should wait longer for each other.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub is_cut_overdue: bool,
 }
 
 /// The answer to a [`LogRead`]. It leaves under R2, so its entries are committed.
@@ -98,8 +115,8 @@ pub struct LogPage<'a> {
     /// Servers that return to old disks repeat indexes and epochs, but not these. It is `None` below cluster version 2.
     #[serde(deserialize_with = "read_trailing_field")]
     pub history_ids: Option<[u64; 2]>,
-    /// Recent cuts up to `resolved_timestamp`, in ascending order, at which a strict read could read the whole
-    /// partition (R30). It is `None` in release 0.2.0.
+    /// Recent cuts up to `resolved_timestamp`, in ascending order, whose members include every primary of the
+    /// partition since before the cut (R32). It is `None` in release 0.2.0.
     #[serde(deserialize_with = "read_trailing_field")]
     pub certified_cuts: Option<Vec<crate::cut::Cut>>,
 }

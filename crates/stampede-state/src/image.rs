@@ -176,7 +176,7 @@ pub fn select_table_records(records: &[u8], tables: &[String]) -> Vec<u8> {
                 if let Some(ReaderRecord { history, .. }) = ReaderRecord::from_mutation(mutation) {
                     // The id of another reader would allow the release of its lease.
                     let mut value = Vec::new();
-                    encode(&mut value, &ReaderRecord { readers: Vec::new(), history });
+                    encode(&mut value, &ReaderRecord { history, ..ReaderRecord::default() });
                     let mutation = Mutation { value: Some(&value), ..mutation };
                     VersionedMutation { mutation, ..record }.write(&mut selected);
                 }

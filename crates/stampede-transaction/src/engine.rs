@@ -164,16 +164,16 @@ impl Engine {
     /// asks about those intents and repeats its decisions. The partition is open at once.
     pub fn attach_partition(&mut self, partition: ServingPartition) {
         let (coordinator, participant, mut context) = self.split_roles(partition);
-        log_readers::inherit_leases(&mut context);
-        if context.service.passive_role != Some(PassiveRole::Standby) {
-            keys::update_floor(&mut context);
-        }
-        context.finish_entry();
         context
             .messenger
             .turn
             .commit_clock
             .raise_to(context.primary.get_state().get_max_timestamp());
+        log_readers::inherit_leases(&mut context);
+        if context.service.passive_role != Some(PassiveRole::Standby) {
+            keys::update_floor(&mut context);
+        }
+        context.finish_entry();
         context.service.attach_timestamp = context.issue_timestamp();
         participant.recover_intents(&mut context);
         feeds::end_sharing(&mut context);
@@ -301,7 +301,7 @@ impl Engine {
                 Err(log_readers::create_marker_error())
             }
             TransactionRequest::ReadLog(bytes) => {
-                log_readers::handle_log_read(context, participant.get_deciders(), caller, bytes)
+                log_readers::handle_log_read(context, caller, bytes)
             }
             TransactionRequest::ReleaseLog(id) => log_readers::release_lease(context, caller, id),
             TransactionRequest::Standby(bytes) => standby::handle_request(context, caller, bytes),

@@ -5,6 +5,9 @@
 //!
 //! The same record names the latest primaries. If all copies return to old disks, a new primary logs other
 //! entries at the indexes that a reader has, and the reader sees another name for its position.
+//!
+//! It also lets a new primary list the cuts from before its election. A reader needs a cut in every partition, so it
+//! learns that members have decided all commits around that cut, without the check of deciders that a read needs.
 
 use std::time::Duration;
 
@@ -29,7 +32,6 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::coordinator::{adopt_min_timestamp, must_await_timestamp};
 use crate::expiry::log_clock_if_used;
-use crate::participant::Deciders;
 use crate::service::Timer;
 
 /// The most leases of one access level, for resumable readers and for the others.
@@ -63,7 +65,6 @@ pub(crate) struct LogLease {
 /// Answers the encoded [`LogRead`] in `bytes`.
 pub(crate) fn handle_log_read(
     context: &mut Context,
-    deciders: &Deciders,
     caller: Caller,
     bytes: &[u8],
 ) -> Result<(), Error> {
@@ -88,13 +89,21 @@ pub(crate) fn handle_log_read(
     }
     let clock = context.issue_timestamp();
     let resolved_timestamp = context.resolve_timestamp();
-    // Nobody vouches for the commits that an earlier primary has applied.
-    let cut_range = request.min_cut.max(context.service.attach_timestamp)..=resolved_timestamp;
     let turn = &context.messenger.turn;
-    let certified_cuts = deciders.list_certified_cuts(cut_range, &turn.cuts);
-    if request.demands_cuts {
-        turn.cuts.update(|barrier| barrier.record_demand(turn.now));
-    }
+    let cuts = turn.cuts.update(|barrier| {
+        if request.is_cut_overdue {
+            barrier.record_overdue_capture(turn.now);
+        }
+        if request.demands_cuts {
+            barrier.record_demand(turn.now);
+        }
+        barrier.list_certified_cuts(request.min_cut..=resolved_timestamp)
+    });
+    let cuts = cuts.into_iter().filter(|(cut, members)| {
+        context.service.attach_timestamp <= cut.timestamp
+            || record.has_only_member_primaries(cut.timestamp, members)
+    });
+    let certified_cuts = cuts.map(|(cut, _)| cut).collect();
 
     let (max_bytes, mut records) = (request.max_bytes.min(MAX_LOG_PAGE_BYTES), Vec::new());
     let position = context.primary.read_log(request.after_index, max_bytes as usize, &mut records);
@@ -218,8 +227,11 @@ fn log_readers(context: &mut Context) {
     } else {
         let mut record = ReaderRecord { readers, ..load_record(context) };
         if lacks_primary(&record, context) {
+            let timestamp = context.issue_timestamp();
             record.history.drain(..record.history.len().saturating_sub(MAX_HISTORY_LENGTH - 1));
-            record.history.push((context.primary.get_barrier_index(), context.issue_timestamp().0));
+            record.history.push((context.primary.get_barrier_index(), timestamp.0));
+            record.processes.drain(..record.processes.len().saturating_sub(MAX_HISTORY_LENGTH - 1));
+            record.processes.push((context.messenger.turn.member.incarnation, timestamp));
         }
         write_metadata(&mut context.primary, LOG_READERS_GROUP, &record);
     }

@@ -12,10 +12,14 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
 use super::CaptureOptions;
 
-/// The poll intervals for which all partitions may answer without a common certified cut, in a capture that keeps
-/// running and in one that ends with its first cut. A cluster that cannot certify still needs its backups.
-const RESUMABLE_TIMEOUT_INTERVAL_COUNT: u32 = 8;
-const SINGLE_TIMEOUT_INTERVAL_COUNT: u32 = 50;
+/// The poll intervals for which all partitions may answer without a common certified cut, before the servers are
+/// asked to wait longer for each other.
+const OVERDUE_INTERVAL_COUNT: u32 = 8;
+/// Those after which the capture warns.
+const WARNING_INTERVAL_COUNT: u32 = 50;
+/// Says why a capture whose partitions all answer has no cut.
+pub(crate) const UNCERTIFIED_MESSAGE: &str =
+    "the partitions have no certified cut in common; check the links between the servers";
 
 pub(super) struct CertifiedCuts {
     /// The cuts in the last complete page of each partition, or `None` if its server is of release 0.2.0.
@@ -56,6 +60,11 @@ impl CertifiedCuts {
         is_due
     }
 
+    /// Returns whether all partitions have long answered without a common certified cut.
+    pub fn is_overdue(&self) -> bool {
+        self.uncertified_duration >= self.poll_interval * OVERDUE_INTERVAL_COUNT
+    }
+
     pub fn record_cuts(&mut self, id: PartitionId, cuts: Option<Vec<Cut>>, now: Timestamp) {
         (self.lists[usize::from(id.0)], self.page_times[usize::from(id.0)]) = (cuts, now);
     }
@@ -73,7 +82,7 @@ impl CertifiedCuts {
         if self.lists.iter().any(Option::is_none) {
             return Some(resolved);
         }
-        // An outage of a partition does not count, so the last cut before a failure of the cluster is certified.
+        // An outage of a partition does not count, because longer cuts would not end it.
         let page_time = *self.page_times.iter().min()?;
         let elapsed = self
             .poll_interval
@@ -92,22 +101,16 @@ impl CertifiedCuts {
         if range.is_empty() {
             return None;
         }
-        let interval_count = if self.is_resumable {
-            RESUMABLE_TIMEOUT_INTERVAL_COUNT
-        } else {
-            SINGLE_TIMEOUT_INTERVAL_COUNT
-        };
-        let timeout = self.poll_interval * interval_count;
-        let was_overdue = self.uncertified_duration >= timeout;
-        self.uncertified_duration += elapsed;
-        let is_overdue = self.uncertified_duration >= timeout;
-        if is_overdue && !was_overdue {
-            tracing::warn!(
-                "the partitions have had no certified cut in common for {timeout:?}; until they do, a cut orders \
-                 unrelated commits only as exactly as the clocks agree"
-            );
+        // An intent in doubt does not count either. It stops `resolved`, which otherwise has at least half speed.
+        let max_duration =
+            2 * Duration::from_nanos(resolved.0.saturating_sub(self.min_timestamp.0));
+        let old_duration = self.uncertified_duration;
+        self.uncertified_duration = max_duration.min(old_duration + elapsed);
+        let warning_delay = self.poll_interval * WARNING_INTERVAL_COUNT;
+        if old_duration < warning_delay && self.uncertified_duration >= warning_delay {
+            tracing::warn!("{UNCERTIFIED_MESSAGE}");
         }
-        is_overdue.then_some(resolved)
+        None
     }
 }
 
@@ -154,19 +157,24 @@ mod tests {
         assert_eq!(choose_cut(&mut cuts, 60), None);
     }
 
-    #[test]
-    fn only_answers_of_all_partitions_lead_to_an_uncertified_cut() {
+    /// Polls both partitions 100 times, or only the first. Returns whether the cut is then overdue.
+    fn poll_without_cuts(has_outage: bool, resolved_step_ns: u64) -> bool {
         let mut cuts = create_cuts([&[], &[]]);
-        let first_cut = (0..200).find_map(|index: u32| {
-            for id in if index < 100 { 0..1 } else { 0..2 } {
-                cuts.record_cuts(
-                    PartitionId(id),
-                    Some(Vec::new()),
-                    Timestamp(0) + POLL_INTERVAL * index,
-                );
+        for index in 1..100 {
+            for id in if has_outage { 0..1 } else { 0..2 } {
+                let now = Timestamp(0) + POLL_INTERVAL * index;
+                cuts.record_cuts(PartitionId(id), Some(Vec::new()), now);
             }
-            choose_cut(&mut cuts, index.into())
-        });
-        assert_eq!(first_cut, Some(107));
+            assert_eq!(choose_cut(&mut cuts, 1 + resolved_step_ns * u64::from(index)), None);
+        }
+        cuts.is_overdue()
+    }
+
+    #[test]
+    fn cut_is_overdue_only_if_all_partitions_answer_and_resolve() {
+        let step_ns = POLL_INTERVAL.as_nanos() as u64;
+        assert!(poll_without_cuts(false, step_ns));
+        assert!(!poll_without_cuts(true, step_ns));
+        assert!(!poll_without_cuts(false, 0));
     }
 }

@@ -326,6 +326,11 @@ impl Capture {
         PartitionId(timestamps.zip(0..).min().expect("a cluster has a partition").1)
     }
 
+    /// Returns whether all partitions have long answered without a common certified cut.
+    pub fn is_cut_overdue(&self) -> bool {
+        self.certified_cuts.is_overdue()
+    }
+
     fn emit_cut(&mut self) {
         let slowest = &self.partitions[usize::from(self.find_slowest_partition().0)];
         let Some(resolved_timestamp) = slowest.resolved_timestamp else { return };
@@ -369,6 +374,7 @@ impl Capture {
                 is_resumable: self.options.is_resumable,
                 min_cut: self.certified_cuts.min_timestamp.max(self.cut.min_timestamp),
                 demands_cuts: !self.is_paused && self.certified_cuts.take_demand(self.now),
+                is_cut_overdue: !self.is_paused && self.certified_cuts.is_overdue(),
             };
             partition.pending_read = Some(PendingRead {
                 after_index: index,

@@ -22,6 +22,7 @@ use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
 pub use stampede_protocol::log_read::{Cut, PartitionPosition};
 use stampede_protocol::time::CommitTimestamp;
 
+pub(crate) use self::certified_cuts::UNCERTIFIED_MESSAGE;
 pub use self::machine::Capture;
 pub use self::stream::{CaptureBatch, CaptureStream};
 

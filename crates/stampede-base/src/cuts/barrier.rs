@@ -17,7 +17,7 @@ pub const MIN_CUT_PERIOD: Duration = Duration::from_nanos(1 << 22);
 /// Among more servers than this, the slowest one delays most cuts by far more than a commit.
 pub const MAX_SMALL_CLUSTER_SIZE: usize = 8;
 /// The longest period.
-const MAX_CUT_PERIOD: Duration = MIN_CUT_PERIOD.saturating_mul(64);
+pub const MAX_CUT_PERIOD: Duration = MIN_CUT_PERIOD.saturating_mul(64);
 /// How often a server doubles its period at most, while late notices keep failing the cuts. Outputs may then wait
 /// that much longer for a server whose delay varies.
 const MAX_BACKOFF_EXPONENT: u32 = 2;
@@ -29,6 +29,8 @@ const SEAL_PERIOD_COUNT: u32 = 2;
 const DEMAND_PERIOD_COUNT: u32 = 16;
 /// The periods for which they continue after a peer's notice of its demand.
 const PEER_DEMAND_PERIOD_COUNT: u32 = 4;
+/// For how long cuts have the longest period after a capture has reported that it finds none.
+const OVERDUE_CAPTURE_DURATION: Duration = Duration::from_secs(1);
 /// A server that was late for this many cuts in a row is not awaited until it is in time again.
 const MAX_MISSED_COUNT: u32 = 3;
 /// The number of cuts that a server remembers.
@@ -148,6 +150,8 @@ pub struct CutBarrier {
     /// The same of all servers, since the last seal and before it.
     notice_delays: [Duration; 2],
     own_demand_end: Timestamp,
+    /// Until then, this server needs [`MAX_CUT_PERIOD`].
+    overdue_capture_end: Timestamp,
     /// Cuts run until then.
     activity_end: Timestamp,
     /// When the next cut is closed even if no clock has reached it, or [`Timestamp::NEVER`].
@@ -171,6 +175,7 @@ impl Default for CutBarrier {
             own_notice_delay: Duration::ZERO,
             notice_delays: [Duration::ZERO; 2],
             own_demand_end: Timestamp::default(),
+            overdue_capture_end: Timestamp::default(),
             activity_end: Timestamp::default(),
             close_deadline: Timestamp::NEVER,
         }
@@ -217,6 +222,11 @@ impl CutBarrier {
     pub fn record_demand(&mut self, now: Timestamp) {
         self.own_demand_end = now + DEMAND_PERIOD_COUNT * self.get_cut_duration();
         self.extend_demand(self.own_demand_end, now);
+    }
+
+    /// Records that a capture has long found no certified cut. The longest period tolerates the latest notices.
+    pub fn record_overdue_capture(&mut self, now: Timestamp) {
+        self.overdue_capture_end = now + OVERDUE_CAPTURE_DURATION;
     }
 
     /// Has one more cut run, for a read that waits.
@@ -387,7 +397,11 @@ impl CutBarrier {
 
     fn close_cut(&mut self, timestamp: CommitTimestamp, input: CutInput) -> CutNotice {
         let CutInput { member, now, .. } = input;
-        let period = MAX_CUT_PERIOD.min(input.period * (1 << self.backoff.exponent));
+        let period = if now < self.overdue_capture_end {
+            MAX_CUT_PERIOD
+        } else {
+            MAX_CUT_PERIOD.min(input.period * (1 << self.backoff.exponent))
+        };
         (self.last_closed, self.last_closed_at, self.exposure_limit) = (timestamp, now, timestamp);
         self.period = self.period.max(period);
         self.status.period = self.period;

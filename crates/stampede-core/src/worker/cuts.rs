@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_base::{CutInput, MIN_CUT_PERIOD};
+use stampede_base::{CutInput, MAX_CUT_PERIOD, MIN_CUT_PERIOD};
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::cut::{CutNotice, CutStep};
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -27,6 +27,8 @@ const MAX_TURN_DURATION_US: f32 = 6000.0;
 const TURN_DURATION_DECAY: f32 = 0.95;
 /// The number of peers that pass on a notice for an unreachable server. The link of one may have failed too.
 const RELAY_COUNT: usize = 2;
+/// Their number while cuts have the longest period, as for a capture that finds none.
+const MAX_RELAY_COUNT: usize = 8;
 
 /// One worker's share in the cuts of its server. Whichever worker first sees that a step is due takes it.
 #[derive(Default)]
@@ -130,8 +132,10 @@ impl CutDriver {
             });
             // Without relays the ends of a failed link would choose different members, and no cut would be certified.
             let relays = self.peers.iter().filter(|&&id| !peers.is_unreachable(id));
+            let is_longest = turn.cut_status.period == MAX_CUT_PERIOD;
+            let relay_count = if is_longest { MAX_RELAY_COUNT } else { RELAY_COUNT };
             for &target in view.routing.servers.keys().filter(|&&id| peers.is_unreachable(id)) {
-                for &relay in relays.clone().take(RELAY_COUNT) {
+                for &relay in relays.clone().take(relay_count) {
                     for &notice in &self.notices {
                         let message = PeerMessage::RelayedCut(turn.member, target, notice);
                         outbox.send_immediately(relay, &message);

@@ -179,6 +179,8 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
                 // Any strict read of a busy row makes the servers run cuts too.
                 min_cut: _,
                 demands_cuts: _,
+                // An export must be able to end. The period of the cuts stays within its limit.
+                is_cut_overdue: _,
                 retained_index: _,
                 // The page holds only `tables`.
                 is_standby: _,

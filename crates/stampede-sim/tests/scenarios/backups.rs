@@ -9,6 +9,7 @@ use stampede_sim::operator::{Backup, CaptureDriver, RestoreStream, recover_parti
 use stampede_sim::{DiskDamage, Options, Simulation, Ticket};
 
 mod additions;
+mod certified_cuts;
 mod continuous;
 mod feeds;
 mod forced_elections;

@@ -23,7 +23,6 @@ use stampede_store::Key;
 
 pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
-pub(crate) use self::reads::Deciders;
 pub use self::reads::FollowerCopy;
 pub(crate) use self::reads::{AnsweredRead, ReadShares};
 pub(crate) use self::staged_writes::StagedWrites;
@@ -221,10 +220,6 @@ impl Participant {
     /// Frees the capacity that a large result has left.
     pub fn release_memory(&mut self) {
         stampede_base::shrink_buffer(&mut self.results);
-    }
-
-    pub fn get_deciders(&self) -> &Deciders {
-        &self.reads.deciders
     }
 
     /// Rebuilds the locks of the logged intents, and asks their homes about them.

@@ -12,7 +12,7 @@ use super::force_recovery;
 use crate::support::*;
 
 /// Returns the balances of [`HOME`] and [`PARTICIPANT`] in `backup`.
-fn get_balances(backup: &Backup) -> [i64; 2] {
+pub(super) fn get_balances(backup: &Backup) -> [i64; 2] {
     [0, 1].map(|index| {
         let rows = backup.images[index].snapshot.iterate_rows();
         rows.filter_map(|row| {

@@ -3,8 +3,6 @@
 //! A cut divides only the commits of its members. Another process may decide below it after it was sealed, or
 //! expose a commit above it too early.
 
-use std::ops::RangeInclusive;
-
 use stampede_base::SharedCuts;
 use stampede_protocol::cut::Cut;
 use stampede_protocol::id::Incarnation;
@@ -34,28 +32,6 @@ impl Deciders {
             self.arrivals.insert(None, arrival);
             self.approved = None;
         }
-    }
-
-    /// Returns the recent certified cuts in `range` that pass [`Self::are_members`].
-    pub fn list_certified_cuts(
-        &self,
-        range: RangeInclusive<CommitTimestamp>,
-        cuts: &SharedCuts,
-    ) -> Vec<Cut> {
-        let mut candidates = cuts.update(|barrier| barrier.list_certified_cuts(range));
-        // The last arrival from another process, for the members of the previous candidate.
-        let mut last_check = None;
-        candidates.retain(|(cut, members)| {
-            last_check.take_if(|(digest, _)| *digest != cut.members);
-            let (_, last_arrival) = *last_check.get_or_insert_with(|| {
-                let others = self.arrivals.iter().filter(|(decider, _)| {
-                    decider.is_none_or(|decider| members.binary_search(&decider).is_err())
-                });
-                (cut.members, others.map(|(_, &arrival)| arrival).max())
-            });
-            last_arrival <= Some(cut.timestamp)
-        });
-        candidates.into_iter().map(|(cut, _)| cut).collect()
     }
 
     /// Returns whether this server is a member of `cut`, and members have decided every `Commit` that has

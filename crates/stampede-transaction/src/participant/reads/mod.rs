@@ -18,7 +18,7 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
-pub(crate) use self::deciders::Deciders;
+use self::deciders::Deciders;
 use self::evaluation::read_rows;
 pub use self::follower::FollowerCopy;
 use crate::PartitionService;

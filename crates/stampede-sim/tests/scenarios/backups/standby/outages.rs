@@ -58,7 +58,8 @@ fn commit_repricings(pair: &mut ClusterPair, group_count: usize, is_late: bool) 
         let repricing = create_repricing(&pair.source, group_index);
         timestamp = pair.source.execute(1, &repricing).unwrap().timestamp;
     }
-    // The pending intent of this deposit keeps the cut below the next one.
+    // The servers certify a cut. The pending intent of this deposit keeps it below the next one.
+    pair.run_for(100);
     let other_partitions = [2, 3].map(PartitionId);
     pair.source.execute(1, &create_deposit(&pair.source, &other_partitions)).unwrap();
     if is_late {
@@ -66,10 +67,10 @@ fn commit_repricings(pair: &mut ClusterPair, group_count: usize, is_late: bool) 
     }
     // The standby first stores the intents, and then receives all of their commits in one batch.
     pair.run_for(500);
-    pair.kill_process();
     hold_commits(&mut pair.source, other_partitions[0]);
-    pair.run_for(1000);
-    pair.start_process();
+    // The process is paused, because a new one would take no cut below the pending intent.
+    pair.source.run_for(to_millis(1000));
+    pair.standby.run_for(to_millis(1000));
     pair.wait_for_cut(timestamp);
     pair.run_for(500);
 }

@@ -1,0 +1,134 @@
+//! A capture names only certified cuts (R32), also while primaries move and beside faults.
+
+use std::time::Duration;
+
+use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::peer::PeerMessage;
+use stampede_sim::operator::CaptureDriver;
+use stampede_sim::{Body, Message, Node, Options, Simulation, Verdict};
+
+use super::continuous::get_balances;
+use crate::support::*;
+
+/// Returns a cluster in which [`HOME`] and [`PARTICIPANT`] share no server, and the primary of the first, whose
+/// clock is ahead.
+fn create_skewed_cluster(partition_count: u16, server_count: usize) -> (Simulation, ServerId) {
+    let mut simulation =
+        create_cluster(Options { partition_count, ..Options::new(1, server_count) });
+    let servers = simulation.list_servers();
+    simulation.move_copies(HOME, &servers[server_count - 3..]);
+    simulation.move_copies(PARTICIPANT, &servers[..3]);
+    let fast_server = simulation.find_primary(HOME).unwrap();
+    simulation.set_wall_clock_offset(fast_server, 8000);
+    (simulation, fast_server)
+}
+
+/// For `duration`, commits to [`HOME`] and [`PARTICIPANT`] in turn. Returns the number of new cuts.
+fn alternate_commits(
+    simulation: &mut Simulation,
+    capture: &mut CaptureDriver,
+    duration: Duration,
+) -> usize {
+    let (end, old_count) = (simulation.get_time() + duration, capture.iterate_cuts().count());
+    while simulation.get_time() < end {
+        for (client_index, partition) in [(1, HOME), (2, PARTICIPANT)] {
+            simulation.execute(client_index, &create_deposit(simulation, &[partition])).unwrap();
+            capture.exchange_messages(simulation);
+        }
+    }
+    capture.iterate_cuts().count() - old_count
+}
+
+#[track_caller]
+fn assert_real_time_order(capture: &CaptureDriver) {
+    for cut in capture.iterate_cuts() {
+        assert!(cut.timestamp.0.is_multiple_of(1 << 22), "{cut:?} is no cut of the servers");
+        let [first_count, second_count] = get_balances(&capture.load_backup(cut.timestamp));
+        assert!(
+            (second_count..=second_count + 1).contains(&first_count),
+            "a cut has {first_count} and {second_count} commits"
+        );
+    }
+}
+
+fn is_cut_notice(message: &Message) -> bool {
+    matches!(message.body, Body::Peer(PeerMessage::Cut(_) | PeerMessage::RelayedCut(..)))
+}
+
+fn find_follower(simulation: &Simulation, partition: PartitionId) -> ServerId {
+    let primary = simulation.find_primary(partition);
+    simulation.get_members(partition).into_iter().find(|&id| Some(id) != primary).unwrap()
+}
+
+#[test]
+fn capture_keeps_its_certified_cuts_while_primaries_move() {
+    let (mut simulation, _) = create_skewed_cluster(32, 6);
+    let mut capture = start_capture(&mut simulation);
+    let (old_election_count, mut cut_count) = (simulation.count_marks("primary elected"), 0);
+    for partition in (2..32).cycle().take(150).map(PartitionId) {
+        let target = find_follower(&simulation, partition);
+        simulation.start_planner_request(0, PlannerRequest::Migrate { partition, target });
+        cut_count += alternate_commits(&mut simulation, &mut capture, to_millis(6));
+    }
+    let election_count = simulation.count_marks("primary elected") - old_election_count;
+    assert!(election_count >= 100, "election_count={election_count}");
+    assert_real_time_order(&capture);
+    assert!(cut_count >= 10, "cut_count={cut_count}");
+}
+
+#[test]
+fn successor_lists_no_cut_of_which_its_predecessor_was_no_member() {
+    let (mut simulation, fast_server) = create_skewed_cluster(2, 6);
+    let mut capture = start_capture(&mut simulation);
+    intercept(&mut simulation, Verdict::Drop, move |message| {
+        is_cut_notice(message)
+            && [message.source, message.destination].contains(&Node::Server(fast_server))
+    });
+    alternate_commits(&mut simulation, &mut capture, to_millis(200));
+    assert_eq!(alternate_commits(&mut simulation, &mut capture, to_millis(100)), 0);
+    let (old_count, election_time_us) =
+        (capture.iterate_cuts().count(), simulation.get_wall_clock_us());
+    simulation.migrate(HOME, find_follower(&simulation, HOME));
+    assert!(alternate_commits(&mut simulation, &mut capture, to_millis(1500)) > 0);
+    for cut in capture.iterate_cuts().skip(old_count) {
+        assert!(cut.timestamp.0 / 1000 > election_time_us, "{cut:?} precedes the election");
+    }
+    assert_real_time_order(&capture);
+}
+
+#[test]
+fn capture_names_no_cut_while_none_is_certified() {
+    let (mut simulation, _) = create_skewed_cluster(2, 6);
+    let mut capture = start_capture(&mut simulation);
+    intercept(&mut simulation, Verdict::Drop, is_cut_notice);
+    alternate_commits(&mut simulation, &mut capture, to_millis(1500));
+    assert_real_time_order(&capture);
+    simulation.clear_filter();
+    assert!(alternate_commits(&mut simulation, &mut capture, to_millis(1500)) > 0);
+    assert_real_time_order(&capture);
+}
+
+#[test]
+fn capture_gets_certified_cuts_beside_failed_links_to_the_first_relays() {
+    let (mut simulation, fast_server) = create_skewed_cluster(2, 7);
+    let mut capture = start_capture(&mut simulation);
+    for server in simulation.list_servers().into_iter().take(3) {
+        simulation.set_link_blocked(server, fast_server, true);
+        simulation.set_link_blocked(fast_server, server, true);
+    }
+    alternate_commits(&mut simulation, &mut capture, to_millis(300));
+    assert!(alternate_commits(&mut simulation, &mut capture, to_millis(3000)) > 0);
+    assert_real_time_order(&capture);
+}
+
+#[test]
+fn capture_gets_certified_cuts_beside_a_slow_link_that_no_server_measures() {
+    let (mut simulation, fast_server) = create_skewed_cluster(2, 6);
+    let mut capture = start_capture(&mut simulation);
+    let other_server = simulation.find_primary(PARTICIPANT).unwrap();
+    simulation.delay_link(fast_server, other_server, to_millis(100));
+    alternate_commits(&mut simulation, &mut capture, to_millis(300));
+    assert!(alternate_commits(&mut simulation, &mut capture, to_millis(3000)) > 0);
+    assert_real_time_order(&capture);
+}

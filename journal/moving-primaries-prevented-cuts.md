@@ -1,0 +1,19 @@
+# While primaries moved, a capture had no certified cut
+
+**Found by** a model tester of captures. During a drain, a continuous backup fell 4 to 5 s behind. It then warned, and ended at a commit time, which can contradict the real-time order.
+
+**Cause.** The servers certified their cuts, but no cut was in the lists of all partitions. A primary listed only those after its election, so no page covered the time between its predecessor's last page and the handover.
+A `Commit` that a new primary repeated also had an unknown decider, which removed the recent cuts of every partition of the receiving worker.
+
+**Fix.** The record of a partition's readers names the process of each recent primary, with a timestamp from its election. A primary lists a cut if all primaries since before that cut are its members.
+A capture needs the cut in every partition, and so in the home of every commit. Its pages therefore omit the check of deciders, which only a read of some partitions needs.
+
+**No capture takes an uncertified cut any more**, except from servers of 0.2.0. Instead it reports an overdue cut after 8 polls. The servers then use their longest period, in which an output waits up to 134 ms for a notice, and eight relays instead of two.
+If that fails too, a continuous backup or a standby keeps copying and warns, and an export or a single backup fails after 60 s.
+
+**Tests.** `backups::certified_cuts`. One of those keeps the predecessor out of the cuts, and guards against a successor that lists too much.
+
+**Cost.** While a cut is overdue and for a second afterward, strict reads of busy rows wait for cuts that are 268 ms apart, or take locks. Beside a lasting fault that needs this period, a capture advances in steps of about 10 polls.
+A cluster whose notices are later still, or that has no working relay, gets no new restorable time. Each primary adds about 18 bytes to the record, for 16 primaries at most.
+
+**Limits.** A change of primary still spoils the cut that is open, and a strict read still needs a cut after the election of each of its primaries. Captures among more than a few servers were not measured.
