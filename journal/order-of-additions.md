@@ -52,7 +52,36 @@ The response still waits for the confirmation or the `Commit`.
 
 **Cost.** In a cluster with feeds, a slow participant delays all commits of the home's worker, and a crash stalls them for 20 ms. While a request is unconfirmed, followers forward no responses and strict reads need a cut.
 
+## Other rows across a failover
+
+A new primary of the participant made only additions wait for its recovered intents. A write to another row got a timestamp from its own clock, and preceded an acknowledged commit in the feed.
+
+Each recovered intent that writes a feed's table now holds one more lock, which all writes to those tables await. It is an ordinary lock, so wounds break its cycles.
+Held until the resolution, it would let an unavailable home stop those tables. So a home relies on a raised clock only for a timestamp within 2 s of the vote, and otherwise awaits the acknowledgement of the `Commit`.
+The lock then ends once the new primary's clock is 2 s above the vote, whatever the other clocks show.
+
+**Cost.** After a change of primary, writes to a feed's tables wait for the intents in flight. If the home of one is unavailable, they wait or are refused for up to 2 s, or 4 s while the commit clock is ahead.
+A commit that is over 2 s above its vote takes a third round.
+
+The tests are the last three of `reads::feed_order`.
+
+## A slow participant
+
+A model tester of networks found the cost of the hold: beside a server with 40 ms of delay, unrelated commits took 80 ms. The home cannot know that server's clock sooner than a message arrives.
+So either those who could observe the commit wait, or the participant's next write does. These designs were examined, and none was built:
+
+| Option | Problem |
+|---|---|
+| Lock the home's rows until the confirmation | A hot row commits once in each round trip. Followers' stale reads, feeds and scans take no locks |
+| Hold only the outputs that depend on those rows | The dependency passes through later writes, and the commit index itself reveals the commit to followers. Every output would need its own condition |
+| The slow server's writes await the intents that were pending at their arrival | Such a waiter must not wound every younger intent, and without wounds a cycle lasts 2 s |
+| The slow server fetches the clocks of those intents' homes before each write | It needs a new exchange and a queue before every write. It adds a round trip there, so it also needs a rule for which server is the slow one. This is the most promising |
+| Raise the slow server's clock in advance | Its timestamps would be ahead of the wall clock (R69) |
+
+The planner moves primaries off a slow server, which ends the delay.
+
 ## Limits
 
 Two writes that were both prepared before `feed create` reached their partition are not ordered by this rule.
-If the primary of the home or of the participant changes before the `Commit` arrives, the new one has neither the hold nor the raised clock. The order of an acknowledged addition still holds. The other orders then need clocks that differ by less than that change takes.
+A new primary of the home has no hold, and that of the old one has a limit. A read can then reveal a commit whose response still waits, as can one of a commit that awaits an acknowledgement.
+The order after such a read needs clocks that differ by less than that change, that limit or 2 s. The order after a response needs no clock.

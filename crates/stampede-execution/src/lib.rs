@@ -124,7 +124,7 @@ pub struct Execution<'a> {
     has_large_update: bool,
     /// Whether the results may exceed one response, up to [`MAX_EXAMINED_BYTES`].
     pub is_reservation: bool,
-    /// Whether the home has bound the placeholders, and so has issued the commit timestamp.
+    /// Whether the home has issued the commit timestamp, and has bound the placeholders if there are any.
     pub is_bound: bool,
     /// The encoded results.
     pub results: &'a mut Vec<u8>,

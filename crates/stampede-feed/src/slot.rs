@@ -7,6 +7,7 @@ use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::split_group;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 
@@ -30,6 +31,8 @@ pub struct FeedSlot {
     pub data_loss_index: LogIndex,
     /// Its last restore or forced recovery, or 0.
     pub recovery_index: LogIndex,
+    /// From this timestamp on, no write waits for an intent of an earlier primary (R39).
+    pub lock_end: CommitTimestamp,
 }
 
 impl FeedSlot {
@@ -37,7 +40,7 @@ impl FeedSlot {
     pub fn load(primary: &PrimaryHandle) -> Self {
         let data_loss_index = stampede_replication::get_data_loss_index(primary.get_state());
         let recovery_index = primary.get_recovery_index();
-        let mut slot = Self { feeds: None, table_filter: 0, data_loss_index, recovery_index };
+        let mut slot = Self { data_loss_index, recovery_index, ..Self::default() };
         slot.set_feeds(Feeds::load(primary.get_state(), data_loss_index));
         slot
     }

@@ -404,7 +404,7 @@ impl Engine {
             CommitBody::Read(ref answer) => {
                 coordinator.handle_read_answer(context, sender, message.timestamp, answer)
             }
-            ref body => coordinator.handle_message(context, sender, body),
+            _ => coordinator.handle_message(context, sender, message),
         }
     }
 

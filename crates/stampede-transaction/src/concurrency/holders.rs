@@ -30,6 +30,13 @@ pub(crate) struct HeldLocks {
     is_stalled: bool,
 }
 
+impl HeldLocks {
+    /// Removes and returns the lock that was taken last.
+    pub fn split_off_last(&mut self) -> Self {
+        Self { claims: self.claims.pop().into_iter().collect(), is_stalled: self.is_stalled }
+    }
+}
+
 /// One holder's use of one lock. The claims on a lock form two doubly linked lists, the newest first.
 #[derive(Default)]
 pub(super) struct Claim {

@@ -241,16 +241,7 @@ impl LockManager {
     ) {
         let requester = &Requester { partition, ..Requester::default() };
         if self.is_row_free(access, requester) {
-            let (group, extent) = requester.locate_access(access);
-            let id = self.table.add_user(group, extent);
-            self.holders.add_claim(
-                &mut self.table,
-                id,
-                access,
-                Holder::Report(timestamp),
-                requester,
-                held,
-            );
+            self.acquire_lock(access, requester, Holder::Report(timestamp), held);
         }
     }
 
@@ -271,10 +262,22 @@ impl LockManager {
         held: &mut HeldLocks,
     ) {
         for access in execution.get_accesses() {
-            let (group, extent) = requester.locate_access(access);
-            let id = self.table.add_user(group, extent);
-            self.holders.add_claim(&mut self.table, id, access, holder, requester, held);
+            self.acquire_lock(access, requester, holder, held);
         }
+    }
+
+    /// Adds the lock of `access` to `held`.
+    #[inline(always)]
+    pub fn acquire_lock(
+        &mut self,
+        access: &Access,
+        requester: &Requester,
+        holder: Holder,
+        held: &mut HeldLocks,
+    ) {
+        let (group, extent) = requester.locate_access(access);
+        let id = self.table.add_user(group, extent);
+        self.holders.add_claim(&mut self.table, id, access, holder, requester, held);
     }
 
     #[inline]

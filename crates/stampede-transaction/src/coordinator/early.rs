@@ -1,6 +1,6 @@
 //! The messages of a direct attempt that reach its home before the `Execute` does (R16).
 
-use stampede_protocol::commit::{AttemptId, CommitBody, CommitMessage, read_commit_message};
+use stampede_protocol::commit::{AttemptId, CommitMessage, read_commit_message};
 use stampede_protocol::frame::FrameBody;
 use stampede_protocol::peer::Relay;
 use stampede_protocol::time::Timestamp;
@@ -24,22 +24,22 @@ impl EarlyMessages {
         Self { attempt, deadline, byte_count: 0, messages: Vec::new() }
     }
 
-    /// Keeps a copy of `body`, whose marker and timestamp the home has adopted. Returns the memory that it
+    /// Keeps a copy of `message`, whose marker and timestamp the home has adopted. Returns the memory that it
     /// takes.
-    pub fn push_message(&mut self, sender: Address, body: &CommitBody) -> usize {
+    pub fn push_message(&mut self, sender: Address, message: &CommitMessage) -> usize {
         let server = sender.server.unwrap_or_default();
         let relay = Relay { server, partition: sender.partition, hop_count: 0 };
         let mut bytes = Vec::new();
-        (relay, CommitMessage::new(self.attempt, body.clone())).write_body(&mut bytes);
+        (relay, message.clone()).write_body(&mut bytes);
         let byte_count = bytes.len() + MESSAGE_OVERHEAD_BYTES;
         self.messages.push((sender, bytes));
         self.byte_count += byte_count;
         byte_count
     }
 
-    pub fn iterate_messages(&self) -> impl Iterator<Item = (Address, CommitBody<'_>)> {
+    pub fn iterate_messages(&self) -> impl Iterator<Item = (Address, CommitMessage<'_>)> {
         self.messages.iter().map(|(sender, bytes)| {
-            (*sender, read_commit_message(bytes).expect("the home has encoded the message").1.body)
+            (*sender, read_commit_message(bytes).expect("the home has encoded the message").1)
         })
     }
 }

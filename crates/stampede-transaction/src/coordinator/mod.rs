@@ -28,7 +28,7 @@ use stampede_base::{Pressure, Turn};
 use stampede_execution::Execution;
 use stampede_protocol::Consistency;
 use stampede_protocol::admin::latency::TransactionKind;
-use stampede_protocol::commit::{AttemptId, CommitBody, HomeToken, ReadMessage};
+use stampede_protocol::commit::{AttemptId, CommitBody, CommitMessage, HomeToken, ReadMessage};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::idempotency::is_key_read;
@@ -375,9 +375,15 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Handles the message `body` of the participant `sender`.
+    /// Handles the `message` of the participant `sender`.
     #[inline]
-    pub fn handle_message(&mut self, context: &mut Context, sender: Address, body: &CommitBody) {
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: Address,
+        message: &CommitMessage,
+    ) {
+        let body = &message.body;
         let slot = self.attempts.find_attempt(context.service.partition, sender.attempt);
         let commit = match slot.map(|slot| (slot, &mut self.attempts.slots[slot])) {
             Some((slot, Attempt::Running(task))) => {
@@ -396,7 +402,14 @@ impl Coordinator {
                         {
                             return Progress::Running;
                         }
-                        task.handle_message(context, &mut self.results, sender, index, body)
+                        task.handle_message(
+                            context,
+                            &mut self.results,
+                            sender,
+                            index,
+                            message.timestamp,
+                            body,
+                        )
                     },
                 );
             }
@@ -425,9 +438,11 @@ impl Coordinator {
                 return context.send_message(sender, ImmediateMessage::Running);
             }
             Some((_, Attempt::Decided(pending))) => pending.find_commit(sender.partition),
-            Some((_, Attempt::Early(_))) => return self.keep_early_message(context, sender, body),
+            Some((_, Attempt::Early(_))) => {
+                return self.keep_early_message(context, sender, message);
+            }
             None if self.tokens.is_open(context.service.partition, sender.attempt) => {
-                return self.keep_early_message(context, sender, body);
+                return self.keep_early_message(context, sender, message);
             }
             None => None,
         };
@@ -606,10 +621,15 @@ impl Coordinator {
 
     /// Keeps a message of a direct attempt for its `Execute`, unless that is overdue.
     #[cold]
-    fn keep_early_message(&mut self, context: &mut Context, sender: Address, body: &CommitBody) {
+    fn keep_early_message(
+        &mut self,
+        context: &mut Context,
+        sender: Address,
+        message: &CommitMessage,
+    ) {
         context.record_mark(Mark::MessagePrecededExecute);
-        if !self.attempts.insert_early_message(context, sender, body)
-            || matches!(body, CommitBody::Inquire(_))
+        if !self.attempts.insert_early_message(context, sender, message)
+            || matches!(message.body, CommitBody::Inquire(_))
         {
             self.abort_unstarted_attempt(context, sender.attempt);
         }
@@ -627,8 +647,8 @@ impl Coordinator {
     /// Handles the kept messages of an attempt that is now closed. Unless it is running, R10 answers them.
     #[cold]
     fn replay_early_messages(&mut self, context: &mut Context, early: &EarlyMessages) {
-        for (sender, body) in early.iterate_messages() {
-            self.handle_message(context, sender, &body);
+        for (sender, message) in early.iterate_messages() {
+            self.handle_message(context, sender, &message);
         }
     }
 

@@ -26,6 +26,7 @@ use crate::concurrency::HeldLocks;
 use crate::context::Context;
 use crate::messenger::ImmediateResponse;
 use crate::outcomes::respond_if_decided;
+use crate::participant::compute_report_limit;
 
 /// Participants, each with the server that has voted, if that is known.
 pub(super) type AwaitedClocks = SmallVec<[(PartitionId, Option<ServerId>); 3]>;
@@ -150,6 +151,16 @@ impl Task {
             }
         }
         (awaited, has_local_write)
+    }
+
+    /// Makes the commit at `timestamp` await the acknowledgements of those participants, if a successor of one could
+    /// otherwise issue a lower timestamp.
+    #[inline]
+    pub fn await_distant_voters(&self, timestamp: CommitTimestamp, awaited: &mut AwaitedClocks) {
+        if timestamp > compute_report_limit(self.votes.lowest_feed_vote) {
+            let voters = self.votes.get_voters().iter().filter(|voter| voter.has_feed_write);
+            awaited.extend(voters.map(|voter| (voter.share.partition, None)));
+        }
     }
 
     /// Finds the idempotency key that the transaction writes.

@@ -1,7 +1,7 @@
 //! The attempts of all homes of one worker, from their start until their decision is acknowledged.
 
 use stampede_base::{HashIndex, KeyHash};
-use stampede_protocol::commit::{AttemptId, CommitBody};
+use stampede_protocol::commit::{AttemptId, CommitMessage};
 use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::Execute;
@@ -216,13 +216,13 @@ impl AttemptTable {
         self.register_report(home, slot);
     }
 
-    /// Keeps `body` for the `Execute` of its attempt, which has not started. Returns whether the kept
+    /// Keeps `message` for the `Execute` of its attempt, which has not started. Returns whether the kept
     /// messages are within their memory bound.
     pub fn insert_early_message(
         &mut self,
         context: &Context,
         sender: Address,
-        body: &CommitBody,
+        message: &CommitMessage,
     ) -> bool {
         let home = context.service.partition;
         let slot = self.find_attempt(home, sender.attempt).unwrap_or_else(|| {
@@ -233,7 +233,7 @@ impl AttemptTable {
             slot
         });
         if let Attempt::Early(early) = &mut self.slots[slot] {
-            self.early_bytes += early.push_message(sender, body);
+            self.early_bytes += early.push_message(sender, message);
         }
         self.early_bytes <= MAX_EARLY_BYTES
     }

@@ -10,7 +10,7 @@ use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::result::{check_results_length, is_failure_result};
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DeclineReason, Priority};
 use stampede_state::{BindingTable, Decision, ReportCondition};
 
@@ -319,6 +319,7 @@ impl Task {
         results: &mut Vec<u8>,
         sender: Address,
         index: usize,
+        timestamp: CommitTimestamp,
         body: &CommitBody,
     ) -> Progress {
         if matches!(body, CommitBody::Queued { is_stalled: true }) {
@@ -339,6 +340,9 @@ impl Task {
                 }
                 self.record_vote(context, sender, index, intent_index, vote_results)
                     .has_feed_write = has_feed_write;
+                if has_feed_write {
+                    self.votes.lowest_feed_vote = self.votes.lowest_feed_vote.min(timestamp);
+                }
                 if is_failure_result(vote_results) {
                     self.record_failed_vote(index);
                 }
@@ -540,8 +544,16 @@ impl Task {
             bindings = bind_transaction(context, self.plan.get_request(), execution)?;
         }
         admit_reply(context, self.identity.id, execution, self.deadline)?;
-        let (awaited, has_local_write) =
+        let (mut awaited, has_local_write) =
             self.list_awaited_clocks(context.messenger.turn.member.server);
+        if has_local_write || !awaited.is_empty() {
+            // Who is answered depends on the commit timestamp, so the conclusion must not issue another.
+            if !std::mem::replace(&mut execution.is_bound, true) {
+                context.issue_timestamp();
+            }
+            let timestamp = context.messenger.turn.commit_clock.get_latest();
+            self.await_distant_voters(timestamp, &mut awaited);
+        }
         let (callers, waiting_callers) =
             self.callers.split_at(if awaited.is_empty() { self.callers.len() } else { 0 });
         if !conclude_transaction(context, &self.identity, callers, Ok(execution)) {

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use stampede_protocol::commit::{AttemptId, DecidedIntent, Prepare};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_state::{Decision, IntentList};
 use stampede_store::prefetch::prefetch;
 
@@ -36,6 +36,8 @@ pub(super) struct Votes {
     /// What each `Prepare` repeats.
     pub order: u64,
     pub reservation: Option<u64>,
+    /// The lowest vote of an intent that writes a row of a feed (R39).
+    pub lowest_feed_vote: CommitTimestamp,
     /// Only a cluster with a feed needs it.
     pub transaction_id: Option<TransactionId>,
     /// Sorted by partition.
@@ -61,6 +63,7 @@ impl Votes {
             attempt,
             order,
             reservation,
+            lowest_feed_vote: CommitTimestamp::MAX,
             transaction_id: None,
             voters,
             counts: [0; _],
@@ -336,6 +339,7 @@ impl Votes {
             *voter = Voter { is_suspect: voter.is_suspect, ..Voter::new(voter.share.clone()) };
         }
         self.attempt = attempt;
+        self.lowest_feed_vote = CommitTimestamp::MAX;
         self.counts = [0; _];
         self.counts[Vote::Unsent as usize] = self.voters.len() as u16;
         self.result_bytes = 0;

@@ -11,6 +11,7 @@ use stampede_protocol::time::CommitTimestamp;
 use stampede_state::{AccessKind, AccessRecord, Intent, IntentBody, IntentHeader};
 use stampede_store::GroupHash;
 
+use super::feed_lock::{compute_report_limit, create_holder_access};
 use super::staged_writes::StagedWrites;
 use crate::admission::find_reached_limit;
 use crate::changes::{watch_expiring_rows, write_changes, write_intent_changes};
@@ -47,6 +48,8 @@ pub(crate) struct InstalledIntent {
     pub work_bytes: u32,
     unanswered_count: u32,
     is_wounded: bool,
+    /// Whether the last lock of `held` is the [feed lock](super::feed_lock).
+    has_feed_lock: bool,
     /// The timestamp and the bindings of its `Commit`, if that waits for a turn with budget.
     pub deferred_commit: Option<Box<(CommitTimestamp, Vec<u8>)>>,
     /// Whether its body is [`IntentBody::Operations`].
@@ -76,6 +79,7 @@ impl InstalledIntent {
             work_bytes: if execution.is_large() { execution.get_work_bytes() as u32 } else { 0 },
             unanswered_count: 0,
             is_wounded: false,
+            has_feed_lock: false,
             deferred_commit: None,
             staged_writes: None,
             has_operations,
@@ -106,14 +110,14 @@ impl InstalledIntent {
         load_body(context, &mut execution, body, index);
         context.charge_execution(&execution);
         let has_operations = matches!(body, IntentBody::Operations(_));
-        Self::new(
-            context,
-            &execution,
-            requester,
-            slot,
-            LoggedIntent { index, has_operations },
-            header.vote,
-        )
+        let logged = LoggedIntent { index, has_operations };
+        let mut intent = Self::new(context, &execution, requester, slot, logged, header.vote);
+        if let Some(access) = create_holder_access(context, &execution, header.vote) {
+            let holder = Holder::Intent(slot, header.vote);
+            context.locks.acquire_lock(&access, requester, holder, &mut intent.held);
+            intent.has_feed_lock = true;
+        }
+        intent
     }
 
     /// Logs and applies the writes, and releases the locks.
@@ -202,6 +206,12 @@ impl InstalledIntent {
 
     /// Asks the home about an old intent (R10).
     pub fn check_timeout(&mut self, context: &mut Context, header: &IntentHeader) {
+        if self.has_feed_lock
+            && context.messenger.turn.commit_clock.get_latest() >= compute_report_limit(header.vote)
+        {
+            self.has_feed_lock = false;
+            context.locks.release_locks(&mut self.held.split_off_last());
+        }
         // Until the vote or the last inquiry has left, the home cannot have answered it.
         let is_answer_expected = self.awaited_index <= context.primary.get_commit_index();
         let retry_interval = match is_answer_expected {

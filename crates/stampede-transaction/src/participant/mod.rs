@@ -1,6 +1,7 @@
 //! The participant's role in two-phase commit: log an intent, vote, and resolve it as the home says.
 
 mod direct;
+mod feed_lock;
 mod intent;
 mod reads;
 mod staged_writes;
@@ -22,6 +23,7 @@ use stampede_state::{AccessRecord, Intent, IntentBody, IntentHeader, PartitionSt
 use stampede_store::Key;
 
 pub(crate) use self::direct::validate_prepare;
+pub(crate) use self::feed_lock::{compute_report_limit, test_feed_lock};
 use self::intent::{InstalledIntent, log_intent};
 pub use self::reads::FollowerCopy;
 pub(crate) use self::reads::{AnsweredRead, ReadShares};
@@ -331,7 +333,7 @@ impl Participant {
         check_restored(context)?;
         check_congestion(context)?;
         let vote = context.issue_timestamp();
-        let header = IntentHeader {
+        let mut header = IntentHeader {
             home: home.partition,
             attempt: home.attempt,
             order: prepare.order,
@@ -342,7 +344,7 @@ impl Participant {
             context,
             &mut self.results,
             home,
-            header,
+            &mut header,
             prepare,
             slot,
             &mut waiter,
@@ -385,7 +387,7 @@ impl Participant {
             operations,
         };
         header.vote = context.issue_timestamp();
-        match evaluate_prepare(context, &mut self.results, home, *header, &prepare, slot, waiter) {
+        match evaluate_prepare(context, &mut self.results, home, header, &prepare, slot, waiter) {
             Preparation::Installed(intent) => {
                 self.entries.install_intent(context.service, slot, intent)
             }
@@ -468,12 +470,12 @@ fn evaluate_prepare(
     context: &mut Context,
     results: &mut Vec<u8>,
     home: Address,
-    header: IntentHeader,
+    header: &mut IntentHeader,
     prepare: &Prepare,
     slot: Slot,
     waiter: &mut Option<WaiterId>,
 ) -> Preparation {
-    let requester = create_requester(context, &header, prepare.reservation);
+    let requester = create_requester(context, header, prepare.reservation);
     let job = Job { partition: requester.partition, slot, kind: JobKind::ResumeIntent };
     let mut execution = Execution::new(results);
     let mut evaluation =
@@ -501,7 +503,11 @@ fn evaluate_prepare(
                 execution.fix_versions();
             }
             let has_feed_write = context.service.feeds.has_write(execution.get_accesses());
-            let logged = log_intent(context, header, &execution, prepare);
+            if has_feed_write {
+                // An expiry may have advanced the clock, which the home takes for the vote (R39).
+                header.vote = context.messenger.turn.commit_clock.get_latest();
+            }
+            let logged = log_intent(context, *header, &execution, prepare);
             let intent_index = logged.index;
             let digest = home.attempt.compute_digest(prepare.operations);
             context.hold_message(
@@ -522,7 +528,7 @@ fn evaluate_prepare(
             }
             // The owner of a reservation may have passed older waiters.
             if requester.reservation.is_some() {
-                intent.send_wound(context, &header);
+                intent.send_wound(context, header);
             }
             Preparation::Installed(intent)
         }

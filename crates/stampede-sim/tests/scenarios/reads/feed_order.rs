@@ -224,27 +224,73 @@ fn failed_participant_of_a_feed_delays_other_commits_by_twice_the_clock_offset()
     assert!((to_millis(15)..to_millis(25)).contains(&latency), "latency={latency:?}");
 }
 
-/// The successor lacks the raised clock, and the clocks differ by more than the failover takes.
-#[test]
-#[should_panic(expected = "the feed inverts the writes")]
-fn feed_keeps_the_order_of_writes_to_two_rows_across_a_failover_of_their_partition() {
-    let (mut simulation, _) = create_feed_cluster(create_options(16));
+/// Returns a cluster with a feed, and two transactions that write different rows of [`PARTICIPANT`].
+fn create_order_and_shipment(seed: u64) -> (Simulation, [Transaction; 2]) {
+    let (simulation, _) = create_feed_cluster(create_options(seed));
     let key = simulation.find_key(PARTICIPANT);
     let [mut order, mut shipment] =
         [create_deposit(&simulation, &[HOME, HOME]), Transaction::new()];
     order.put((TABLE, &key, "order"), &Row::new().with(FIELD, 1));
     shipment.put((TABLE, &key, "shipment"), &Row::new().with(FIELD, 2));
-    commit_first_addition(&mut simulation, &order);
+    (simulation, [order, shipment])
+}
+
+/// Elects a primary of [`PARTICIPANT`] that hears nothing of [`HOME`].
+fn replace_primary_of_participant(simulation: &mut Simulation) {
     let old_primary = simulation.find_primary(PARTICIPANT).unwrap();
     simulation.kill_server(old_primary);
-    isolate_participant_from_fast_clocks(&mut simulation);
-    wait_for_new_primary(&mut simulation, PARTICIPANT, old_primary);
+    isolate_participant_from_fast_clocks(simulation);
+    wait_for_new_primary(simulation, PARTICIPANT, old_primary);
+}
+
+#[track_caller]
+fn assert_order_precedes_shipment(simulation: &mut Simulation) {
+    simulation.clear_filter();
+    simulation.run_for(to_millis(1000));
+    let rows = drain_feed(simulation, PARTICIPANT, "deposits").rows;
+    let values = Vec::from_iter(rows.iter().flatten().filter_map(|row| row.get_integer(FIELD)));
+    assert!(values == [1, 2], "the feed inverts the writes: {values:?}");
+}
+
+/// The successor lacks the raised clock, and the clocks differ by more than the failover takes.
+#[test]
+fn feed_keeps_the_order_of_writes_to_two_rows_across_a_failover_of_their_partition() {
+    let (mut simulation, [order, shipment]) = create_order_and_shipment(16);
+    commit_first_addition(&mut simulation, &order);
+    replace_primary_of_participant(&mut simulation);
     let ticket = simulation.start_transaction(2, &shipment);
     simulation.run_for(to_millis(40));
     simulation.clear_filter();
     simulation.wait_for_transaction(ticket).unwrap();
-    simulation.run_for(to_millis(1000));
-    let rows = drain_feed(&mut simulation, PARTICIPANT, "deposits").rows;
-    let values = Vec::from_iter(rows.iter().flatten().filter_map(|row| row.get_integer(FIELD)));
-    assert!(values == [1, 2], "the feed inverts the writes: {values:?}");
+    assert_order_precedes_shipment(&mut simulation);
+}
+
+#[test]
+fn recovered_write_of_a_silent_home_delays_only_the_tables_of_feeds_and_for_a_limited_time() {
+    let (mut simulation, [order, shipment]) = create_order_and_shipment(17);
+    commit_first_addition(&mut simulation, &order);
+    replace_primary_of_participant(&mut simulation);
+    let (start_time, ticket) = (simulation.get_time(), simulation.start_transaction(2, &shipment));
+    let mut other = Transaction::new();
+    other.put(("carts", &simulation.find_key(PARTICIPANT)), &Row::new());
+    simulation.execute(3, &other).unwrap();
+    assert!(simulation.get_time() - start_time < to_millis(200));
+    simulation.wait_for_transaction(ticket).unwrap();
+    assert!(simulation.get_time() - start_time < to_millis(2500));
+    assert_order_precedes_shipment(&mut simulation);
+}
+
+#[test]
+fn commit_far_above_its_vote_is_reported_only_once_its_participant_has_logged_it() {
+    let (mut simulation, [order, shipment]) = create_order_and_shipment(18);
+    intercept(&mut simulation, Verdict::Drop, is_commit_or_fast_clock);
+    simulation.set_wall_clock_offset(simulation.find_primary(HOME).unwrap(), 3_600_000_000);
+    let ticket = simulation.start_transaction(1, &order);
+    simulation.run_for(to_millis(40));
+    assert!(!simulation.has_reply(ticket), "the commit was reported early");
+    simulation.clear_filter();
+    simulation.wait_for_transaction(ticket).unwrap();
+    replace_primary_of_participant(&mut simulation);
+    simulation.execute(2, &shipment).unwrap();
+    assert_order_precedes_shipment(&mut simulation);
 }
