@@ -102,7 +102,8 @@ The gap adds up to 400 ms before it, in which the client's request window for th
 for 200 + 400 + 800 = 1,400 ms. At 100 packets a second that happens every 1.25 s on each connection, and after the failure a shared partition has no quorum without one.
 Even without a failure, 2 of 10 seeds had a gap above one second. To the cluster, two servers have failed.
 
-## Two random seeds outside CI's range
+## Random seeds with slow images
 
 At dbd9c500, seeds 2713 and 203740 of 12,000 ended with "timeout waiting until every partition is healthy". Both draw image chunks of one byte and turns of 1 ms, so each image and each comparison takes 5 to 13 s,
-and the planner's moves were still advancing at the limit of 30 s. The limit is unchanged, and nothing was fixed.
+and the planner's moves were still advancing at the limit of 30 s. Seed 1796 later did the same, with moves of 20 and 30 s.
+A run with such chunks now gets another 30 s if a configuration has changed in the first. All other runs keep the limit.
