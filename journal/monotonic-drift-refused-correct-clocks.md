@@ -28,3 +28,14 @@ A slew of over 10 ms between two pings (2% on an idle cluster) is handled as a s
 
 **A regression of this fix.** A model tester isolated a server while only its clock was slewed by 8%, and commit times then led by 2 s. Each turn had granted the tolerance anew. The drift now counts from the last
 agreement that a sample supported (`worker_without_samples_follows_no_fast_slew`).
+
+## Late pongs confirmed a fast clock
+
+**Found by** a model tester of the core. One of three clocks was 0.5 s ahead. Commit times then led by as much, and `export --as-of` omitted 67 to 238 acknowledged orders.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| That server restarts before its network works. A plain restart of all servers did it in 2 of about 40 runs | The first ping waited for its connection, so its interval included the fast clock, and one such sample sufficed for the first agreement | A sample with a round trip above 10 ms counts for the first agreement only if its ping followed a pong of that peer | `ping_that_has_waited_for_its_link_confirms_no_fast_host` |
+| One link of that server is delayed by 600 ms, or loses packets | A sample that permitted both the host's clock and the agreed time counted for the host, and outvoted a prompt peer | Once a sample has excluded the host's offset, such samples count for the agreed time, until the host's clock changes | `slow_links_do_not_restore_a_contradicted_host` |
+
+Both tests fail without the fix. **Cost.** On links above 10 ms, a new process serves one round trip later. **Remains.** A clock whose error no sample has ever excluded is adopted up to the delay of the links, as no measurement can show it.

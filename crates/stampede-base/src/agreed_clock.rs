@@ -27,10 +27,22 @@ struct Sample {
     server: ServerId,
     sent_at: Timestamp,
     received_at: Timestamp,
+    /// When the first pong of `server` arrived.
+    connected_at: Timestamp,
     reading: WallClockReading,
 }
 
 impl Sample {
+    /// Returns whether the round trip is long, and may be so only because the ping has waited for a connection.
+    fn is_preliminary(&self, settings: &Settings) -> bool {
+        self.sent_at < self.connected_at
+            && self.received_at - self.sent_at > settings.max_clock_offset
+    }
+
+    fn permits_offset(&self, offset_us: i64, settings: &Settings) -> bool {
+        !is_far(self.clamp_offset(offset_us, 0), offset_us, settings)
+    }
+
     /// Returns the offset nearest to `anchor_us` that the peer's host can have, plus `correction_us`.
     fn clamp_offset(&self, anchor_us: i64, correction_us: i64) -> i64 {
         let unix_us = self.reading.host_us.saturating_add(correction_us);
@@ -81,6 +93,8 @@ pub struct AgreedClock {
     step_time: Option<Timestamp>,
     /// The host's offset at the last request for samples.
     sampled_offset_us: i64,
+    /// The host's offset when a sample last excluded it.
+    excluded_offset_us: Option<i64>,
     needs_samples: bool,
     has_requested_samples: bool,
     /// The consecutive samples that have contradicted the host's clock. A stall can cause one.
@@ -188,10 +202,16 @@ impl AgreedClock {
         now: Timestamp,
         settings: &Settings,
     ) {
-        self.samples.retain(|sample| sample.server != server && is_recent(sample, now, settings));
-        self.samples.push(Sample { server, sent_at, received_at: now, reading });
-        self.sample_expiry = now + settings.keepalive_interval * SAMPLE_LIFETIME_INTERVAL_COUNT;
+        let previous = self.samples.iter().find(|sample| sample.server == server);
+        let connected_at = previous.map_or(now, |sample| sample.connected_at);
+        let sample = Sample { server, sent_at, received_at: now, connected_at, reading };
         let host_us = self.get_host_offset(now);
+        if !sample.permits_offset(host_us, settings) {
+            self.excluded_offset_us = Some(host_us);
+        }
+        self.samples.retain(|sample| sample.server != server && is_recent(sample, now, settings));
+        self.samples.push(sample);
+        self.sample_expiry = now + settings.keepalive_interval * SAMPLE_LIFETIME_INTERVAL_COUNT;
         let Some(median_us) = self.update_median(host_us, now, settings) else { return };
         let is_contradicted = is_far(host_us, median_us, settings);
         let fallback_us = match self.agreement {
@@ -238,14 +258,23 @@ impl AgreedClock {
         let Some(Agreement { median_us: old_us, .. }) = self.agreement else {
             return self.choose_first_median(host_us, now, settings);
         };
+        // A sample that permits both offsets does not outweigh one that has excluded the host's.
+        let is_host_excluded = is_far(host_us, old_us, settings)
+            && self
+                .excluded_offset_us
+                .is_some_and(|offset_us| !is_far(offset_us, host_us, settings));
         let clamp_median = |min_sent_at| {
             let [host_median_us, old_median_us] = [host_us, old_us].map(|anchor_us| {
                 let [low_us, high_us] =
-                    self.find_medians(host_us, anchor_us, (min_sent_at, old_us));
+                    find_medians(self.samples.iter(), host_us, anchor_us, (min_sent_at, old_us));
                 old_us.clamp(low_us, high_us)
             });
             // On slow links the samples permit both offsets, and the old one drifts with the monotonic clock.
-            if is_far(host_median_us, host_us, settings) { old_median_us } else { host_median_us }
+            if is_host_excluded || is_far(host_median_us, host_us, settings) {
+                old_median_us
+            } else {
+                host_median_us
+            }
         };
         let median_us = clamp_median(Timestamp::default());
         if !is_far(median_us, old_us, settings) {
@@ -269,36 +298,25 @@ impl AgreedClock {
         now: Timestamp,
         settings: &Settings,
     ) -> Option<i64> {
+        let mut samples = self.samples.iter().filter(|sample| !sample.is_preliminary(settings));
+        if samples.clone().next().is_none() {
+            self.needs_samples |= self.first_sample_time.is_none();
+            self.first_sample_time.get_or_insert(now);
+            return None;
+        }
         let wait = now - *self.first_sample_time.get_or_insert(now);
         // A late pong must not put the time ahead, so a contradicted host starts from the lower bounds.
-        let is_confirmed =
-            |sample: &Sample| !is_far(sample.clamp_offset(host_us, 0), host_us, settings);
-        let anchor_us = if self.samples.iter().any(is_confirmed) { host_us } else { i64::MIN };
-        let peer_us = self.samples.iter().find_map(|sample| sample.clamp_agreed_offset(anchor_us));
+        let is_confirmed = samples.clone().any(|sample| sample.permits_offset(host_us, settings));
+        let anchor_us = if is_confirmed { host_us } else { i64::MIN };
         let [low_us, high_us] =
-            self.find_medians(host_us, anchor_us, (Timestamp::default(), anchor_us));
+            find_medians(samples.clone(), host_us, anchor_us, (Timestamp::default(), anchor_us));
+        let peer_us = samples.find_map(|sample| sample.clamp_agreed_offset(anchor_us));
         match peer_us {
             Some(peer_us) => Some(peer_us.clamp(low_us, high_us)),
             // Commit timestamps never fall, so the earlier of two times is the one that can be corrected.
             None => (!is_far(low_us, high_us, settings) || wait >= settings.failure_timeout)
                 .then_some(low_us),
         }
-    }
-
-    /// Returns the lower and the upper median. Each sample counts as near to `anchor_us` as its round trip
-    /// permits, and one from before `min_sent_at` as `old_us`.
-    fn find_medians(
-        &self,
-        host_us: i64,
-        anchor_us: i64,
-        (min_sent_at, old_us): (Timestamp, i64),
-    ) -> [i64; 2] {
-        let peer_offsets = self.samples.iter().map(|sample| {
-            if sample.sent_at < min_sent_at { old_us } else { sample.clamp_offset(anchor_us, 0) }
-        });
-        let mut offsets: SmallVec<[i64; 16]> = peer_offsets.chain([host_us]).collect();
-        offsets.sort_unstable();
-        [offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]]
     }
 
     fn is_host_contradicted(&self) -> bool {
@@ -309,6 +327,22 @@ impl AgreedClock {
     fn get_host_offset(&self, now: Timestamp) -> i64 {
         self.host_time.as_micros() as i64 - now.0 as i64
     }
+}
+
+/// Returns the lower and the upper median. Each sample counts as near to `anchor_us` as its round trip
+/// permits, and one from before `min_sent_at` as `old_us`.
+fn find_medians<'a>(
+    samples: impl Iterator<Item = &'a Sample>,
+    host_us: i64,
+    anchor_us: i64,
+    (min_sent_at, old_us): (Timestamp, i64),
+) -> [i64; 2] {
+    let peer_offsets = samples.map(|sample| {
+        if sample.sent_at < min_sent_at { old_us } else { sample.clamp_offset(anchor_us, 0) }
+    });
+    let mut offsets: SmallVec<[i64; 16]> = peer_offsets.chain([host_us]).collect();
+    offsets.sort_unstable();
+    [offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]]
 }
 
 #[inline]

@@ -41,6 +41,16 @@ impl Fixture {
         }
     }
 
+    /// Receives a pong of `server`, whose clock is correct and was read `age_ms` before the pong arrives.
+    fn receive_late_pong(&mut self, server: u32, round_trip: Duration, age_ms: i64) {
+        let sent_at = self.now;
+        self.advance_time(round_trip);
+        let host_us = ORIGIN_US + self.now.0 as i64 - age_ms * 1000;
+        let reading = WallClockReading { host_us, correction_us: Some(0), process_time: self.now };
+        let settings = &Settings::default();
+        self.clock.record_sample((ServerId(server), reading), sent_at, self.now, settings);
+    }
+
     /// Returns the error of the agreed time, rounded to ms.
     fn measure_error_ms(&mut self) -> i64 {
         self.advance_time(Duration::ZERO);
@@ -140,5 +150,43 @@ fn worker_without_samples_follows_no_fast_slew() {
         fixture.clock.follow_host_drift(fixture.now, &Settings::default());
         // The tolerance applies twice, beside a drift of 20 ms in these 20 s.
         assert!(fixture.measure_error_ms() <= 40, "at {:?}", fixture.now);
+    }
+}
+
+#[test]
+fn ping_that_has_waited_for_its_link_confirms_no_fast_host() {
+    let mut fixture = Fixture { host_error_ms: 500, ..Fixture::default() };
+    for server in [1, 2] {
+        fixture.receive_late_pong(server, Duration::from_secs(1), 0);
+        assert!(!fixture.clock.has_agreement());
+    }
+    assert!(fixture.clock.take_sample_request(fixture.now, &Settings::default()));
+    fixture.receive_pongs(&[(1, 0), (2, 0)]);
+    assert_eq!((fixture.clock.has_agreement(), fixture.measure_error_ms()), (true, 0));
+}
+
+#[test]
+fn first_agreement_on_a_slow_link_takes_two_round_trips() {
+    let mut fixture = Fixture::default();
+    for has_agreement in [false, true] {
+        fixture.receive_late_pong(1, Duration::from_millis(60), 0);
+        assert_eq!((fixture.clock.has_agreement(), fixture.measure_error_ms()), (has_agreement, 0));
+    }
+}
+
+#[test]
+fn slow_links_do_not_restore_a_contradicted_host() {
+    for (host_error_ms, has_prompt_peer) in [(500, true), (500, false), (-500, false)] {
+        let mut fixture = Fixture { host_error_ms, ..Fixture::with_agreement() };
+        fixture.receive_pongs(&[(1, 0), (2, 0)]);
+        for _ in 0..10 {
+            // The delay of the pongs permits a slow host, and that of the pings a fast one.
+            let age_ms = if host_error_ms < 0 { 600 } else { 0 };
+            fixture.receive_late_pong(1, Duration::from_millis(600), age_ms);
+            if has_prompt_peer {
+                fixture.receive_pongs(&[(2, 0)]);
+            }
+            assert_eq!(fixture.measure_error_ms(), 0, "host_error_ms={host_error_ms}");
+        }
     }
 }
