@@ -253,12 +253,13 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [capture-gave-up-on-a-restarting-copy](capture-gave-up-on-a-restarting-copy.md), [capture-kept-old-credentials](capture-kept-old-credentials.md),
   [clock-step-and-backup-retention](clock-step-and-backup-retention.md), [cluster-change-closed-a-key](cluster-change-closed-a-key.md),
   [commit-time-preceded-its-cut](commit-time-preceded-its-cut.md), [csv-import-kept-an-expiry-time](csv-import-kept-an-expiry-time.md),
-  [cuts-at-misleading-timestamps](cuts-at-misleading-timestamps.md), [damage-at-a-start-raised-no-alert](damage-at-a-start-raised-no-alert.md),
-  [damage-that-looks-like-a-torn-write](damage-that-looks-like-a-torn-write.md), [dashboard-after-revocation-and-fence](dashboard-after-revocation-and-fence.md),
-  [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md), [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md),
-  [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md), [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md),
-  [draining-queue-caused-elections](draining-queue-caused-elections.md), [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md),
-  [edits-postponed-a-revocation](edits-postponed-a-revocation.md), [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md), [exhausted-inodes](exhausted-inodes.md),
+  [cutover-behind-a-slow-link](cutover-behind-a-slow-link.md), [cuts-at-misleading-timestamps](cuts-at-misleading-timestamps.md),
+  [damage-at-a-start-raised-no-alert](damage-at-a-start-raised-no-alert.md), [damage-that-looks-like-a-torn-write](damage-that-looks-like-a-torn-write.md),
+  [dashboard-after-revocation-and-fence](dashboard-after-revocation-and-fence.md), [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md),
+  [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md), [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md),
+  [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md), [draining-queue-caused-elections](draining-queue-caused-elections.md),
+  [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md), [edits-postponed-a-revocation](edits-postponed-a-revocation.md),
+  [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md), [exhausted-inodes](exhausted-inodes.md),
   [expired-key-reported-as-cancelled](expired-key-reported-as-cancelled.md), [explicit-type-hid-an-ambiguous-number](explicit-type-hid-an-ambiguous-number.md),
   [export-mixed-two-instants](export-mixed-two-instants.md), [export-of-an-own-expiry-update](export-of-an-own-expiry-update.md),
   [exported-lifetime-above-the-limit](exported-lifetime-above-the-limit.md), [failed-link-prevented-cuts](failed-link-prevented-cuts.md),
@@ -267,9 +268,10 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [feed-read-acknowledged-its-pipe](feed-read-acknowledged-its-pipe.md), [feed-undid-its-backlog-in-one-turn](feed-undid-its-backlog-in-one-turn.md),
   [final-checkpoint-missed-a-moving-partition](final-checkpoint-missed-a-moving-partition.md),
   [floors-depended-on-the-end-of-a-command](floors-depended-on-the-end-of-a-command.md), [forced-unfence-hid-lost-commits](forced-unfence-hid-lost-commits.md),
-  [foreign-receipt-after-many-drops](foreign-receipt-after-many-drops.md), [full-standby-never-caught-up](full-standby-never-caught-up.md),
-  [gateway-reserve-refused-all-clients](gateway-reserve-refused-all-clients.md), [go-deadline-counted-from-the-submission](go-deadline-counted-from-the-submission.md),
-  [graceful-stop-left-a-backup-gap](graceful-stop-left-a-backup-gap.md), [http-header-limit](http-header-limit.md),
+  [foreign-receipt-after-many-drops](foreign-receipt-after-many-drops.md), [full-servers-beside-empty-ones](full-servers-beside-empty-ones.md),
+  [full-standby-never-caught-up](full-standby-never-caught-up.md), [gateway-reserve-refused-all-clients](gateway-reserve-refused-all-clients.md),
+  [go-deadline-counted-from-the-submission](go-deadline-counted-from-the-submission.md), [graceful-stop-left-a-backup-gap](graceful-stop-left-a-backup-gap.md),
+  [headroom-promised-a-blocked-repair](headroom-promised-a-blocked-repair.md), [http-header-limit](http-header-limit.md),
   [idle-client-generated-expired-keys](idle-client-generated-expired-keys.md), [image-continued-across-a-promotion](image-continued-across-a-promotion.md),
   [import-expired-the-keys-of-a-day](import-expired-the-keys-of-a-day.md), [import-lost-holds](import-lost-holds.md),
   [import-reported-keys-of-its-source-as-aborted](import-reported-keys-of-its-source-as-aborted.md),
@@ -298,8 +300,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [retirement-ignored-a-running-successor](retirement-ignored-a-running-successor.md), [review-of-permissions](review-of-permissions.md),
   [scans-ignored-the-timeout](scans-ignored-the-timeout.md), [scripts-could-not-fail-ci](scripts-could-not-fail-ci.md),
   [shop-returned-the-payment-of-a-paid-order](shop-returned-the-payment-of-a-paid-order.md), [small-data-had-a-large-log](small-data-had-a-large-log.md),
-  [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md), [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md),
-  [startup-probe-hid-a-recovered-cluster](startup-probe-hid-a-recovered-cluster.md),
+  [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md), [spread-left-workers-idle](spread-left-workers-idle.md),
+  [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md), [startup-probe-hid-a-recovered-cluster](startup-probe-hid-a-recovered-cluster.md),
   [stopping-proxy-deleted-its-successors-socket](stopping-proxy-deleted-its-successors-socket.md),
   [stored-error-overflowed-the-stack](stored-error-overflowed-the-stack.md), [stray-quotes-merged-records](stray-quotes-merged-records.md),
   [subtotal-of-one-row-had-no-warning](subtotal-of-one-row-had-no-warning.md), [switchover-to-a-promoted-standby](switchover-to-a-promoted-standby.md),
