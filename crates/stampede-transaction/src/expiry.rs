@@ -126,14 +126,15 @@ pub(crate) fn is_skipped_row(context: &Context, key: Key) -> bool {
     context.primary.get_state().get_overdue_ranges().borrow().contains_key(key)
 }
 
-/// Deletes a bounded number of overdue rows, except those that are locked (R14).
+/// Deletes a bounded number of overdue rows, except those that are locked (R14). The next sweep continues
+/// behind the rows that it has deleted, that are locked, or whose `on_expire` a stalled intent blocks.
 pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     if defer_sweep(context, Timer::Expiry) {
         return;
     }
     let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
     let mut work_bytes = 0;
-    let charge_row = |&key: &Key| {
+    let charge_row = |&(_, key): &(u64, Key)| {
         let row_bytes = state.get_store(Space::Rows).get(key).map_or(0, |row| row.value.len());
         let has_budget = work_bytes < MAX_SWEEP_WORK_BYTES;
         work_bytes += usize::from(has_budget) * (WORK_BYTES_PER_DELETION + row_bytes);
@@ -142,24 +143,39 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     let mut candidates = (state.iterate_expiring_rows_from(&context.service.expiry.row_cursor))
         .take_while(|&(expiry_ms, _)| expiry_ms <= clock_ms);
     let overdue_rows: SmallVec<[_; 8]> = (candidates.by_ref())
-        .map(|(_, key)| key)
         .take(MAX_VISITED_ROW_COUNT)
-        .filter(|&key| is_unlocked(context, key) || is_skipped_row(context, key))
+        .filter(|&(_, key)| is_unlocked(context, key) || is_skipped_row(context, key))
         .take(MAX_SWEEP_ROW_COUNT)
         .take_while(charge_row)
-        .map(|key| [key.group, key.sort_key].map(SmallVec::<[u8; 32]>::from_slice))
+        .map(|(expiry_ms, key)| {
+            (expiry_ms, [key.group, key.sort_key].map(SmallVec::<[u8; 32]>::from_slice))
+        })
         .collect();
-    let next_cursor =
-        { candidates }.next().map(|(expiry_ms, key)| encode_expiry_key(expiry_ms, key));
+    let next_row = { candidates }.next();
+    let next_row = next_row.map(|(expiry_ms, key)| (expiry_ms, encode_expiry_key(expiry_ms, key)));
     let is_budget_exhausted =
         overdue_rows.len() == MAX_SWEEP_ROW_COUNT || work_bytes >= MAX_SWEEP_WORK_BYTES;
-    if !is_budget_exhausted {
-        context.service.expiry.row_cursor = next_cursor.unwrap_or_default().into_vec();
-    }
     let (requester, mut blocked) = (create_requester(context), BlockedExpiries::default());
-    for [group, sort_key] in &overdue_rows {
-        delete_overdue_row(context, Key { group, sort_key }, &requester, &mut blocked);
+    // The first row that stays only for a short time.
+    let mut awaited_row = None;
+    for (expiry_ms, [group, sort_key]) in &overdue_rows {
+        let (key, stalled_count) = (Key { group, sort_key }, blocked.stalled_count);
+        if !delete_overdue_row(context, key, &requester, &mut blocked)
+            && blocked.stalled_count == stalled_count
+        {
+            awaited_row.get_or_insert_with(|| (*expiry_ms, encode_expiry_key(*expiry_ms, key)));
+        }
     }
+    let next_row = match overdue_rows.last() {
+        Some((expiry_ms, [group, sort_key])) if is_budget_exhausted => {
+            let mut successor = encode_expiry_key(*expiry_ms, Key { group, sort_key });
+            successor.push(0);
+            Some((*expiry_ms, successor))
+        }
+        _ => next_row,
+    };
+    let next_row = awaited_row.or(next_row).map(|(expiry_ms, key)| (expiry_ms, key.into_vec()));
+    context.service.expiry.move_cursor(next_row, clock_ms);
     context.primary.finish_entry();
     if blocked.enqueue_sweep(context) {
         context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
@@ -217,12 +233,13 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
 
 /// Adds the deletion of the overdue row `key`, unless it is already deleted, to the log. A row with
 /// `on_expire` stays if the turn has no budget left, or if locks block that, whose rows then join `blocked`.
+/// Returns false if the row stays.
 pub(crate) fn delete_overdue_row(
     context: &mut Context,
     key: Key,
     requester: &Requester,
     blocked: &mut BlockedExpiries,
-) {
+) -> bool {
     if is_key_group(key.group) {
         apply_due_steps(context);
         delete_overdue_key(context, key);
@@ -232,9 +249,12 @@ pub(crate) fn delete_overdue_row(
             // A cut includes an entry only if it includes all of its timestamps (R32).
             context.primary.finish_entry();
             write_expiry(context, key, None);
-        } else if !context.policies.budget.is_exhausted() {
+        } else if context.policies.budget.is_exhausted() {
+            return false;
+        } else {
             let updates = create_updates(key, decode_row(record.value).on_expire);
-            expire_with_updates(context, key, updates, requester, blocked);
+            return expire_with_updates(context, key, updates, requester, blocked);
         }
     }
+    true
 }

@@ -1,5 +1,6 @@
 //! `first_of`, `on_expire`, placeholders and ordered failures (R41 to R44).
 
+mod blocked_expiries;
 mod choices;
 mod expiry;
 mod failures;

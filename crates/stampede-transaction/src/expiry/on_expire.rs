@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use stampede_execution::{Access, Execution, Source};
+use stampede_execution::{Access, Execution, Mode, Source};
 use stampede_protocol::Transaction;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{ExpiryUpdate, iterate_keys, split_group};
@@ -17,27 +17,45 @@ use crate::slots::Slot;
 /// The rows whose locks keep overdue rows from applying their `on_expire`.
 #[derive(Default)]
 pub(crate) struct BlockedExpiries {
-    /// The hash of each row's group, by group and sort key.
-    rows: BTreeMap<(Vec<u8>, Vec<u8>), GroupHash>,
+    /// By group and sort key: the hash of the group, and whether an expiry that no stalled intent blocks needs
+    /// the row.
+    rows: BTreeMap<(Vec<u8>, Vec<u8>), (GroupHash, bool)>,
+    /// The number of expiries that a stalled intent blocks.
+    pub stalled_count: usize,
 }
 
 impl BlockedExpiries {
     /// Iterates over an exclusive access to each row.
     pub fn iterate_accesses<'a>(&self) -> impl Iterator<Item = Access<'a>> {
-        self.rows.iter().map(|((_, sort_key), &hash)| Access::from_owned_row(&[], hash, sort_key))
+        (self.rows.iter())
+            .map(|((_, sort_key), &(hash, _))| Access::from_owned_row(&[], hash, sort_key))
     }
 
-    /// Queues the partition's sweep first for the rows that no stalled intent holds, in place of its earlier
-    /// positions. Overlapping guards of a sold-out row would otherwise keep its stock from ever returning.
-    /// Returns whether there are such rows. Nothing wakes the waiter, so the sweep must then poll.
+    /// Adds the rows of the blocked `execution` of one `on_expire`.
+    fn add_expiry(&mut self, context: &Context, execution: &Execution) {
+        let requester = Requester { partition: context.service.partition, ..Requester::default() };
+        let is_stalled = execution.get_accesses().iter().any(|access| {
+            let write = Access::new(access.key, access.hash, Mode::Write);
+            context.locks.test_holders(&write, &requester) == Verdict::Stalled
+        });
+        self.stalled_count += usize::from(is_stalled);
+        for Access { key, hash, .. } in execution.get_accesses() {
+            let row = self.rows.entry((key.group.to_vec(), key.sort_key.to_vec()));
+            row.or_insert((*hash, false)).1 |= !is_stalled;
+        }
+    }
+
+    /// Queues the partition's sweep first for the rows of the expiries that no stalled intent blocks, in place
+    /// of its earlier positions. Overlapping guards of a sold-out row would otherwise keep its stock from ever
+    /// returning. Returns whether there are such rows. Nothing wakes the waiter, so the sweep must then poll.
     pub fn enqueue_sweep(&self, context: &mut Context) -> bool {
         let partition = context.service.partition;
         let requester = Requester { partition, ..Requester::default() };
         let mut results = Vec::new();
         let mut execution = Execution::new(&mut results);
-        let is_live =
-            |access: &Access| context.locks.test_holders(access, &requester) != Verdict::Stalled;
-        execution.overdue_rows.extend(self.iterate_accesses().filter(is_live));
+        let rows = self.iterate_accesses().zip(self.rows.values());
+        (execution.overdue_rows)
+            .extend(rows.filter_map(|(access, &(_, is_awaited))| is_awaited.then_some(access)));
         let waiter = &mut context.service.expiry.waiter;
         if execution.overdue_rows.is_empty() {
             context.locks.remove_waiter(waiter);
@@ -67,14 +85,14 @@ pub(super) fn create_updates(key: Key, on_expire: &[u8]) -> Transaction {
 
 /// Deletes the overdue row `key` and applies its `updates` in an entry of their own, unless locks block
 /// them. An update that cannot apply to its row, for a type, an overflow or a size, is dropped, and so is
-/// one of the row `key` itself.
+/// one of the row `key` itself. Returns whether the row is deleted.
 pub(super) fn expire_with_updates(
     context: &mut Context,
     key: Key,
     mut updates: Transaction,
     requester: &Requester,
     blocked: &mut BlockedExpiries,
-) {
+) -> bool {
     let requester = Requester { keeps_locks: false, waiter: None, ..*requester };
     let (update_count, mut results) = (updates.get_operation_count(), Vec::new());
     loop {
@@ -103,10 +121,8 @@ pub(super) fn expire_with_updates(
         let verdict = context.locks.test_execution(&mut execution, &requester);
         context.policies.budget.charge_work(execution.get_work_bytes());
         if verdict != Verdict::Free {
-            let copy_row = |access: &Access| {
-                ((access.key.group.to_vec(), access.key.sort_key.to_vec()), access.hash)
-            };
-            return blocked.rows.extend(execution.get_accesses().iter().map(copy_row));
+            blocked.add_expiry(context, &execution);
+            return false;
         }
         let Err(failed_index) = result else {
             let counters = &mut context.statistics.counters;
@@ -117,7 +133,7 @@ pub(super) fn expire_with_updates(
             context.primary.finish_entry();
             write_expiry(context, key, Some(&execution));
             context.primary.finish_entry();
-            return;
+            return true;
         };
         drop(execution);
         let mut remaining = Transaction::new();
