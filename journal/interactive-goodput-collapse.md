@@ -56,5 +56,4 @@ Transactions on a single partition key still skip the scheduler. With 40% of the
 
 The script of the collapse passed in one run on real processes. At twice its rate, a pause of all servers still lowered the goodput for 9 s, in one run.
 
-**Open regression.** A frozen client delays the writers of two keys of one partition by 214 to 372 ms, against 202 to 207 before (`frozen_client_exceeds_lease.py`). The scheduler probably grants its
-queued request a further lease. No fix was tried, and the collapse was worse.
+That was [the load of repeated requests](schedule-requests-sustained-a-backlog.md), and the same page covers the longer delay behind a frozen client.

@@ -16,8 +16,11 @@ use super::executor::{Answer, Executor, Submission};
 use super::interactive::{InteractiveEvent, InteractiveState, InteractiveTransaction, Step};
 use super::requests::{Kind, Session};
 
-/// How long an unavailable scheduler delays a retry. A live one answers within half of this.
+/// The shortest timeout of a `Schedule`. A live scheduler answers within half of the timeout.
 const SCHEDULE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A repeated `Schedule` has up to this multiple of its wait so far as its timeout. With a fixed timeout, the
+/// repetitions of a long queue would leave the scheduler no time to drain it.
+const SCHEDULE_BACKOFF_FACTOR: u32 = 8;
 /// A waiter with less time than this gives up, because a grant that it cannot use is lost to others.
 const MIN_REMAINING_TIME: Duration = Duration::from_millis(50);
 
@@ -35,6 +38,8 @@ pub(super) struct PendingReservation<T> {
     is_denied: bool,
     /// When the `Reserve`s were sent.
     reserve_time: Timestamp,
+    /// When the first `Schedule` was sent.
+    schedule_start: Option<Timestamp>,
     /// When the current `Schedule` times out.
     schedule_cutoff: Timestamp,
     /// Until this time, a `Schedule` that times out is repeated. `None` before a `conflict` or a probe.
@@ -119,6 +124,7 @@ impl<T> ClientMachine<T> {
             is_probing: false,
             is_denied: false,
             reserve_time: Timestamp::default(),
+            schedule_start: None,
             schedule_cutoff: Timestamp::default(),
             schedule_retry_deadline: None,
         };
@@ -173,7 +179,10 @@ impl<T> ClientMachine<T> {
         mut pending: PendingReservation<T>,
         scheduler: PartitionId,
     ) {
-        let cutoff = pending.session.cutoff.min(self.executor.now + SCHEDULE_TIMEOUT);
+        let now = self.executor.now;
+        let backoff = SCHEDULE_BACKOFF_FACTOR * (now - *pending.schedule_start.get_or_insert(now));
+        let timeout = pending.schedule_retry_deadline.map_or(Duration::ZERO, |end| end - now);
+        let cutoff = pending.session.cutoff.min(now + timeout.min(backoff).max(SCHEDULE_TIMEOUT));
         pending.schedule_cutoff = cutoff;
         let session = Session { cutoff, deadline: cutoff, ..pending.session };
         let submission = Submission::new(Kind::Schedule, session, pending.reads.as_bytes());

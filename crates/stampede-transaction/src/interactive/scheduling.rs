@@ -15,6 +15,7 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::coverage_marks::Mark;
 use crate::messenger::ImmediateResponse;
+use crate::service::Timer;
 use crate::service::scheduler::{Request, RowHashes, Scheduler};
 
 /// The sum of the rows of all waiting and granted requests in one scheduler.
@@ -67,7 +68,15 @@ pub(super) fn handle_schedule(
                 .map(|row| to_row_name(Key { group: row.group, sort_key: row.sort_key }))
         });
         trace.enter_stage(Stage::LockWait, now);
-        let request = Request { priority, rows, caller: Some(caller), deadline, trace };
+        let request = Request {
+            priority,
+            rows,
+            client: caller.client,
+            arrival_time: now,
+            caller: Some(caller),
+            deadline,
+            trace,
+        };
         scheduler.insert(reservation, request, now);
     }
     send_grants(scheduler, context);
@@ -91,6 +100,9 @@ pub(super) fn remove_overdue(scheduler: &mut Scheduler, context: &mut Context) {
     }
     let (clock, now) = (&context.policies.client_clock, context.now);
     scheduler.correct_priorities(now, |priority| clock.correct_future_priority(priority, now));
+    if let Some(end) = scheduler.find_first_grant_end().filter(|&end| now < end + extension) {
+        context.service.advance_timer(Timer::Scheduler, end + extension);
+    }
     send_grants(scheduler, context);
 }
 

@@ -8,15 +8,17 @@
 mod budget;
 
 use std::cell::Cell;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use stampede_base::Trace;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::Priority;
+use stampede_transport::ClientHandle;
 
 use self::budget::ClaimGuard;
 pub(crate) use self::budget::SchedulerBudget;
@@ -30,6 +32,8 @@ const MAX_TESTED_WAITER_COUNT: usize = 128;
 const MAX_TESTED_ROW_COUNT: u64 = 1 << 15;
 /// A client that has not repeated an overdue request after this long has given up its transaction.
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(200);
+/// A client whose grant has expired counts as frozen if none of its requests is younger than this.
+const MAX_SILENCE: Duration = Duration::from_millis(100);
 
 /// The hash of a row's key. A collision only serializes two transactions.
 type RowHash = u64;
@@ -40,6 +44,8 @@ type Position = (Priority, u64);
 pub(crate) struct Request {
     pub priority: Priority,
     pub rows: RowHashes,
+    pub client: ClientHandle,
+    pub arrival_time: Timestamp,
     /// `None` once the rows are granted.
     pub caller: Option<Caller>,
     /// The end of the wait, and then of the grant.
@@ -185,21 +191,53 @@ impl Scheduler {
         self.ended_traces.push(std::mem::take(&mut request.trace));
     }
 
-    /// Ends the overdue waits, and the grants that are overdue by `extension`. Returns the callers of
-    /// those waits. It stops once it has tested more than `max_tested_count` rows.
+    /// Returns the end of the first grant, without an extension.
+    pub fn find_first_grant_end(&self) -> Option<Timestamp> {
+        let grants = self.requests.values().filter(|request| request.caller.is_none());
+        grants.map(|grant| grant.deadline).min()
+    }
+
+    /// Returns the silent clients with a grant that is overdue by `extension`. Each of their requests would
+    /// keep its rows idle for another lease.
+    fn find_frozen_clients(&self, extension: Duration, now: Timestamp) -> FxHashSet<ClientHandle> {
+        let has_expired =
+            |request: &&Request| request.caller.is_none() && request.deadline + extension <= now;
+        let mut clients: FxHashSet<_> =
+            self.requests.values().filter(has_expired).map(|grant| grant.client).collect();
+        if !clients.is_empty() {
+            let is_recent = |request: &&Request| now - request.arrival_time < MAX_SILENCE;
+            self.requests
+                .values()
+                .filter(is_recent)
+                .for_each(|new| _ = clients.remove(&new.client));
+        }
+        clients
+    }
+
+    /// Ends the overdue waits, the grants that are overdue by `extension`, and all requests of frozen clients.
+    /// Returns the callers of those waits. It stops once it has tested more than `max_tested_count` rows.
     pub fn remove_overdue(
         &mut self,
         extension: Duration,
         max_tested_count: u64,
         now: Timestamp,
     ) -> Vec<Caller> {
+        let frozen_clients = self.find_frozen_clients(extension, now);
         let is_overdue = |request: &Request| match request.caller {
+            _ if frozen_clients.contains(&request.client) => true,
             Some(_) => request.deadline <= now,
             None => request.deadline + extension <= now,
         };
         let overdue = self.requests.iter().filter(|(_, request)| is_overdue(request));
+        let mut overdue = Vec::from_iter(overdue.map(|(&reservation, request)| {
+            // The waits of frozen clients end first, and from the youngest, so that none of them is granted.
+            let is_frozen_wait =
+                request.caller.is_some() && frozen_clients.contains(&request.client);
+            (is_frozen_wait.then_some((request.priority, reservation)), reservation)
+        }));
+        overdue.sort_by_key(|&(position, _)| Reverse(position));
         let mut callers = Vec::new();
-        for reservation in overdue.map(|(&reservation, _)| reservation).collect::<Vec<_>>() {
+        for (_, reservation) in overdue {
             if self.tested_row_count.get() > max_tested_count {
                 break;
             }
@@ -264,7 +302,6 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use stampede_protocol::principal::Principal;
-    use stampede_transport::ClientHandle;
 
     use super::*;
 
@@ -278,6 +315,8 @@ mod tests {
         let request = Request {
             priority: Priority(number),
             rows: rows.into(),
+            client,
+            arrival_time: NOW,
             caller,
             deadline: NOW,
             trace: Trace::default(),

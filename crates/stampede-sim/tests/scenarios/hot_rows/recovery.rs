@@ -7,7 +7,7 @@ use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_sim::{Body, Options, Simulation, Verdict};
 
-use crate::sale::{Sale, SaleOptions};
+use crate::sale::{Sale, SaleOptions, get_quantile};
 use crate::support::to_millis;
 
 /// The rows of [`start_sale`] carry about 950 checkouts a second.
@@ -80,4 +80,33 @@ fn queued_transactions_wait_for_a_briefly_stalled_scheduler() {
     sale.run_for(&mut simulation, to_millis(800));
     assert_goodput(&mut simulation, &mut sale);
     sale.finish(&mut simulation);
+}
+
+/// The workers carry the load easily, but not ten requests a second from each transaction of the backlog.
+#[test]
+fn backlog_of_a_pause_drains_although_its_requests_load_the_scheduler() {
+    let mut options =
+        Options { partition_count: 16, worker_counts: vec![1; 3], ..Options::new(1, 3) };
+    options.cpu.kilobyte_cost = Duration::from_micros(600);
+    options.network.latency = to_millis(1);
+    let mut simulation = Simulation::new(options.with_durability(Durability::Memory));
+    let options = SaleOptions {
+        is_interactive: true,
+        checkouts_per_s: 900.0,
+        reads_per_checkout: 0.0,
+        ..Default::default()
+    };
+    let mut sale = Sale::new(&mut simulation, options);
+    sale.run_for(&mut simulation, to_millis(1000));
+    simulation.list_servers().into_iter().for_each(|server| simulation.pause_server(server));
+    sale.run_for(&mut simulation, to_millis(2000));
+    simulation.list_servers().into_iter().for_each(|server| simulation.resume_server(server));
+    sale.run_for(&mut simulation, to_millis(5000));
+    let report = sale.get_report();
+    let (commit_count, failure_count) = (report.checkout_latencies.len(), report.failures.len());
+    assert_goodput(&mut simulation, &mut sale);
+    let report = sale.finish(&mut simulation);
+    assert_eq!(report.failures.len(), failure_count);
+    let latency = get_quantile(&report.checkout_latencies[commit_count..], 0.99);
+    assert!(latency < to_millis(200), "the p99 is {latency:?}");
 }

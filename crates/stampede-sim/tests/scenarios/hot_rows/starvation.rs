@@ -10,7 +10,7 @@ use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::principal::{Action, Principal, PrincipalDefinition};
 use stampede_protocol::transaction::{Priority, Reserve, TransactionRequest};
 use stampede_protocol::{Comparison, Row, Scan, Transaction};
-use stampede_sim::{Options, Simulation, Ticket, Verdict};
+use stampede_sim::{Node, Options, Simulation, Ticket, Verdict};
 
 use crate::outcomes::owners::create_principal;
 use crate::support::*;
@@ -427,4 +427,60 @@ fn reads_above_the_reservation_limit_do_not_starve_beside_a_writer() {
         run_loops(&mut simulation, &mut loops, to_millis(800));
         assert!(loops.iter().all(|transaction_loop| transaction_loop.commit_count > 0));
     }
+}
+
+#[test]
+fn scheduled_transactions_of_a_frozen_client_delay_others_for_one_lease() {
+    for (is_local, load_ms) in [(true, 100), (true, 107), (true, 114), (false, 100), (false, 110)] {
+        let mut simulation = create_cluster(Options::new(load_ms, 3));
+        let (mut reads, mut writes) = (Transaction::new(), Transaction::new());
+        let partition = if is_local { HOME } else { PARTICIPANT };
+        let partition_count = simulation.get_options().partition_count;
+        let second_key = (0..)
+            .map(|index| format!("socks-{index}"))
+            .find(|key| PartitionId::from_key(key.as_bytes(), partition_count) == partition);
+        for key in [simulation.find_key(HOME), second_key.unwrap()] {
+            reads.get((TABLE, &key));
+            writes.put((TABLE, &key), &Row::new());
+        }
+        let reads = [reads];
+        let create_loop = |index| TransactionLoop::new(usize::from(index >= 2), &reads, &writes);
+        let mut loops = Vec::from_iter((0..18).map(create_loop));
+        run_loops(&mut simulation, &mut loops, to_millis(load_ms));
+        loops.truncate(2);
+        for server in simulation.list_servers() {
+            simulation.disconnect(server, Node::Client(1));
+        }
+        let mut gap_ms = 0;
+        for _ in 0..500 {
+            let commit_count = count_commits(&loops);
+            run_loops(&mut simulation, &mut loops, to_millis(1));
+            gap_ms = if count_commits(&loops) > commit_count { 0 } else { gap_ms + 1 };
+            // The lease, a period of its timer, and one transaction.
+            assert!(gap_ms <= 210, "no commit for {gap_ms} ms after a load of {load_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn long_waits_of_a_frozen_client_at_the_scheduler_delay_others_for_one_lease() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let read = create_account_reads(&simulation, &[HOME, PARTICIPANT]);
+    let start_schedule = |simulation: &mut Simulation, client_index, reservation| {
+        let priority = Priority(simulation.get_wall_clock_us());
+        let operations = read.as_bytes();
+        let reserve = Reserve { age_ms: 0, reservation, priority, timeout_ms: 5000, operations };
+        let body = RequestBody::Transaction(TransactionRequest::Schedule(reserve));
+        simulation.start_request(client_index, |machine, token| {
+            machine.call(Target::Primary(HOME), &body, None, token);
+        })
+    };
+    (0..10).for_each(|reservation| _ = start_schedule(&mut simulation, 2, reservation));
+    simulation.run_for(to_millis(10));
+    let ticket = start_schedule(&mut simulation, 1, 10);
+    simulation.run_for(to_millis(180));
+    assert!(!simulation.has_reply(ticket));
+    simulation.run_for(to_millis(20));
+    assert!(simulation.has_reply(ticket));
+    assert_eq!(simulation.count_marks("schedule request timed out"), 9);
 }
