@@ -150,7 +150,7 @@ pub(super) struct Connections {
     buffers: StreamBuffers,
     /// The readable connections, indexed by [`ReadQueue`]. An entry may name a closed connection.
     queues: [VecDeque<ConnectionId>; 3],
-    /// The peers that have sent input recently. An entry may name a closed connection.
+    /// The peers that have sent input recently.
     active_peer_ids: Vec<ConnectionId>,
     /// Connections that were closed since the last call of `pop_closed`.
     closed: Vec<ClosedConnection>,
@@ -354,6 +354,9 @@ impl Connections {
 
     pub fn close(&mut self, id: ConnectionId) {
         if let Some(mut connection) = self.connections.remove(&id) {
+            if matches!(connection.queue, ReadQueue::Peers) {
+                self.active_peer_ids.retain(|&peer_id| peer_id != id);
+            }
             let origin = connection.origin;
             let had_socket = connection.stream.get_socket().is_some();
             self.closed.push(ClosedConnection { id, origin, had_socket });
@@ -472,7 +475,32 @@ fn select_evictions(
 
 #[cfg(test)]
 mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use stampede_protocol::id::{Incarnation, ServerId};
+    use stampede_protocol::membership::Member;
+
     use super::*;
+
+    #[test]
+    fn closed_peer_is_no_longer_listed_as_active() {
+        let (poll, listener) =
+            (mio::Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut connections = Connections::new(
+            poll.registry().try_clone().unwrap(),
+            usize::MAX,
+            MemoryShare::default(),
+        );
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let origin = Origin::Peer(Member { server: ServerId(2), incarnation: Incarnation(1) });
+        let (id, now) = (connections.allocate_id(), Timestamp(0));
+        connections.insert(id, Stream::new(socket), origin, ReadQueue::Peers, now);
+        connections.read_next(ReadQueue::Peers, 1024, now, |_, _, input| Ok(input.len()));
+        assert_eq!(connections.active_peer_ids, [id]);
+        connections.close(id);
+        assert!(connections.active_peer_ids.is_empty());
+    }
 
     fn collect_evictions(holders: &[(bool, usize)], budget: usize) -> Vec<ConnectionId> {
         let holders = holders.iter().zip(0..).map(|(&(is_stalled, buffered_bytes), id)| {
