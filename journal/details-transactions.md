@@ -39,9 +39,11 @@ A server that falls silent delays other servers' responses by half that period, 
 
 A read takes locks, and waits like a write, in these cases:
 
-- Among up to eight servers, it has found no answer within the *read timeout*: 50 ms, or in a slow cluster up to 200 ms or eight cuts. So every read makes progress, and an outage gets the usual error.
-- Among [more](late-reads.md), that timeout spans 32 cuts. No cut was certified during it, or four passes have failed and it has ended, or a partition has not answered during it and for a second.
-- It has a `version` condition, as the commit of an interactive transaction does, or its transaction holds a reservation.
+- It is `strict`, and no cut was certified within the *read timeout*: 50 ms, or in a slow cluster up to 200 ms or eight cuts. Among [more than eight servers](late-reads.md), that timeout spans 32 cuts.
+- Four of its passes have failed, and the read timeout has ended.
+- It is `strict`, and a partition has not answered during that timeout and for a second. [Any other read then fails](reads-locked-healthy-rows.md).
+- It is `strict` and has found no answer within that timeout, among up to eight servers, while its worker is overloaded or has contended participants.
+- It has a `version` condition and is no `snapshot` read, as the commit of an interactive transaction, or its transaction holds a reservation.
 - Its operations exceed 8 KiB, or its rows in one partition exceed 16 KiB or that partition's share of 64 KiB (at least 2 KiB).
 - A scan meets an expired row that is not deleted yet.
 - It is `strict` and meets busy rows in a cluster of more than 128 servers, which runs no cuts.

@@ -26,7 +26,7 @@ Without late packets, at `--latency-us 1500 --packet-cost-us 60`, the first chan
 ## Three causes
 
 **Locks do not help a slow read**, because they wait for the same intents. The home now resends a late request after the vote timeout, or once the partition's route has changed. The copy has the same step and
-attempt, so it is only a duplicate. The read takes locks once a partition has not answered for a second, since that path reports outages.
+attempt, so a share that still waits ignores it. The read takes locks once a partition has not answered for a second, since that path reports outages.
 
 The first version instead had a waiting share report to its home, as a queued `Prepare` does. That saves the duplicates, but needs a new message and gained nothing above.
 The commits are "Take no locks for a read that is merely late" and "Remove the notice of a waiting share".
@@ -50,6 +50,6 @@ The price is paid beside a failed link, where no cut is ever certified: strict r
 
 The first version broke three overload tests on small clusters. Their late reads had filled the window of `Prepare`s, which is what starts the refusals. Without them nothing was refused in 3.4 s, the p99 was 3 s,
 and one seed of the long overload fell to 2,742 commits a second. The second kept the old timeout in small clusters while participants queued other transactions. It passed those three, but one of the random baskets then recovered too slowly from resubmissions.
-So **all three changes apply only among more than eight servers**, where a worker has too little of the load to fill its window anyway. That special case remains until the window detects a lock-bound overload from writes alone.
+So **all three changes applied only among more than eight servers**, where a worker has too little of the load to fill its window anyway. A small cluster now keeps the short timeout [only while a worker is overloaded or contended](reads-locked-healthy-rows.md).
 
 Not tried: a certification that tolerates different members and changes of primary, and an epoch from one sequencer. Either would also shorten strict reads.

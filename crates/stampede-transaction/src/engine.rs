@@ -106,7 +106,7 @@ impl Engine {
         if self.due_checks.is_empty() && self.next_tick.take_if(|tick| *tick <= now).is_some() {
             let timeouts = &self.policies.timeouts;
             self.coordinator.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
-            self.coordinator.adapt_window(pressure, now);
+            self.policies.is_under_pressure = self.coordinator.adapt_window(pressure, now);
             self.participant.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
             self.policies.budget.release_jobs();
             self.locks.release_memory();

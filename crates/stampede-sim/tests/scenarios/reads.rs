@@ -8,6 +8,7 @@ mod real_time;
 mod snapshots;
 mod stale;
 mod timestamp_order;
+mod write_delays;
 
 use stampede_client::Commit;
 use stampede_protocol::id::PartitionId;

@@ -223,8 +223,8 @@ impl Coordinator {
         }
         let is_started = match self.execute_at_once(context, caller, execute)? {
             None => true,
-            // A read that waits for other writes holds nothing back, because those take turns anyway.
-            Some(PendingAdditions::None) => false,
+            // A strict read that waits for other writes holds little back, because those take turns anyway.
+            Some(PendingAdditions::None) if execute.consistency == Consistency::Strict => false,
             // A passive read needs no cuts (R20).
             Some(PendingAdditions::Equal)
                 if execute.consistency == Consistency::Strict
@@ -257,7 +257,7 @@ impl Coordinator {
             return Ok(false);
         }
         if !self.attempts.window.has_read_capacity(self.reads.get_part_count()) {
-            return match context.is_cluster_large() {
+            return match context.is_cluster_large() || execute.consistency != Consistency::Strict {
                 true => Err(crate::admission::create_overload_error(
                     context,
                     "too many reads are in progress",
@@ -551,9 +551,10 @@ impl Coordinator {
         stampede_base::shrink_buffer(&mut self.results);
     }
 
-    /// Adapts the [window] to the load of the worker, once in each tick.
-    pub fn adapt_window(&mut self, pressure: &Pressure, now: Timestamp) {
+    /// Adapts the [window] to the load of the worker, once in each tick. Returns whether it is under pressure.
+    pub fn adapt_window(&mut self, pressure: &Pressure, now: Timestamp) -> bool {
         self.attempts.window.update_limit(pressure, now);
+        self.attempts.window.is_under_pressure(now)
     }
 
     /// Draws the home's token, reads the decisions of earlier primaries, and sends them again.

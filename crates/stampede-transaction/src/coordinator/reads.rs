@@ -9,10 +9,12 @@
 //!
 //! Equal strict reads that await the same cut share one read, so a hot row is evaluated once for each cut.
 //!
-//! A pass that fails is repeated until the read timeout. The read then takes locks, which guarantee progress and
-//! report every kind of outage. But on a hot row they block the writers, whose intents then delay further reads.
-//! In a small cluster, the window of `Prepare`s ends that cycle. In a large one, a read that is merely slow takes
-//! no locks: it takes them once its passes or the cuts keep failing, or a partition does not answer.
+//! A read takes locks once its passes or the cuts keep failing, because locks guarantee progress. But on a hot row
+//! they block the writers, whose intents then delay further reads. So a read that is merely slow takes none. If a
+//! partition does not answer, a strict read locks that one first, and any other read fails.
+//!
+//! In a small cluster, a strict read takes locks at the read timeout if its worker is overloaded or its transactions
+//! already wait for locks. It then counts in the window of `Prepare`s, which starts the refusals.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -36,6 +38,7 @@ use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionResponse
 use super::conclusion::{finish_trace, pace_callers, start_trace};
 use super::plan::{Plan, Runs, Share, SpareBuffers};
 use super::votes::compute_result_share;
+use crate::admission::check_queue;
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::coverage_marks::Mark;
@@ -53,7 +56,7 @@ const MAX_CUT_SERVER_COUNT: usize = 128;
 /// How often a worker renews the demand for cuts.
 const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
 
-/// In a large cluster, a read repeats this many failed passes without locks, however long they take.
+/// A read that tolerates delays repeats this many failed passes without locks, however long they take.
 const MIN_REPETITION_COUNT: u8 = 3;
 /// The callers that share one read. It bounds the work of one answer.
 const MAX_SHARING_CALLER_COUNT: usize = 256;
@@ -64,8 +67,9 @@ type Callers = SmallVec<[Caller; 1]>;
 
 /// Returns whether `execute`, whose operations are valid, can run without locks.
 ///
-/// A check of versions needs the current ones, and idempotency keys have no history. Only the window of
-/// `Prepare`s bounds the work of large requests.
+/// A check of a version needs every change that was applied before the request, which only a snapshot is sure
+/// to include (R26, R29). Idempotency keys have no history. Only the window of `Prepare`s bounds the work of large
+/// requests.
 pub(crate) fn can_read_without_locks(execute: &Execute) -> bool {
     execute.id.is_none()
         && execute.reservation.is_none()
@@ -75,6 +79,7 @@ pub(crate) fn can_read_without_locks(execute: &Execute) -> bool {
             operation.kind != OperationKind::CheckRange
                 && !is_key_group(operation.group)
                 && (operation.kind == OperationKind::Scan
+                    || execute.consistency == Consistency::Snapshot
                     || !operation
                         .iterate_conditions()
                         .any(|test| matches!(test, Condition::Version(_))))
@@ -87,6 +92,13 @@ enum Pass {
     /// Waits for a certified cut above this timestamp.
     AwaitingCut(CommitTimestamp),
     Reading,
+}
+
+/// Why a read cannot go on without locks.
+enum Obstacle {
+    /// The read or the cuts have timed out.
+    Timeout,
+    SilentPartition(PartitionId),
 }
 
 /// The unanswered request of a [`Part`].
@@ -405,8 +417,19 @@ impl Reads {
         self.slots.get_item(job.partition, job.slot)?;
         let (read, cut) = (&mut self.slots[job.slot], context.messenger.turn.cut_status.certified);
         let is_check_due = read.check_time <= context.now;
-        if is_check_due && !read.check_progress(context) {
-            return Some(self.resort_to_locks(context, job.slot));
+        match if is_check_due { read.check_progress(context) } else { Ok(()) } {
+            Ok(()) => {}
+            Err(Obstacle::SilentPartition(partition))
+                if read.request.consistency != Consistency::Strict =>
+            {
+                let message = format!(
+                    "partition {partition} did not answer, or an undecided transaction has locked its rows"
+                );
+                let error = Error::new(ErrorCode::Unavailable, message);
+                self.finish_read(context, job.slot, Err(error));
+                return None;
+            }
+            Err(_) => return Some(self.resort_to_locks(context, job.slot)),
         }
         if read.start_time + Duration::from_millis(read.request.timeout_ms.into()) <= context.now
             && is_check_due
@@ -533,7 +556,7 @@ impl Reads {
         let read = &mut self.slots[slot];
         let is_strict = read.request.consistency == Consistency::Strict;
         read.repetition_count = read.repetition_count.saturating_add(1);
-        let has_starved = match context.is_cluster_large() {
+        let has_starved = match read.tolerates_delays(context) {
             true => {
                 read.repetition_count > MIN_REPETITION_COUNT
                     && read.start_time + context.get_read_timeout() <= context.now
@@ -630,8 +653,13 @@ impl Reads {
 }
 
 impl Read {
-    /// Returns whether a read in a small cluster must take locks. Its timeout may have grown since its start,
-    /// because the period of cuts is known only once they run.
+    /// Returns whether the read goes on without locks while it is merely slow.
+    fn tolerates_delays(&self, context: &Context) -> bool {
+        self.request.consistency != Consistency::Strict || context.tolerates_slow_reads()
+    }
+
+    /// Returns whether a read that tolerates no delays must take locks. Its timeout may have grown since its
+    /// start, because the period of cuts is known only once they run.
     fn has_timed_out(&self, context: &Context) -> bool {
         let max_timeout = Duration::from_millis(self.request.timeout_ms.into()) / 2;
         self.check_time <= context.now
@@ -643,30 +671,36 @@ impl Read {
         compute_result_share(self.parts.len()).min(MAX_SMALL_WORK_BYTES as u32)
     }
 
-    /// Resends the requests that may be lost, and schedules the next check. Returns false if the read must take
-    /// locks.
+    /// Resends the requests that may be lost, and schedules the next check.
     #[cold]
-    fn check_progress(&mut self, context: &mut Context) -> bool {
-        if !context.is_cluster_large() {
-            return !self.has_timed_out(context);
+    fn check_progress(&mut self, context: &mut Context) -> Result<(), Obstacle> {
+        if !self.tolerates_delays(context) {
+            return if self.has_timed_out(context) { Err(Obstacle::Timeout) } else { Ok(()) };
         }
         let (now, timeouts) = (context.now, &context.policies.timeouts);
         self.check_time = now + timeouts.get_retry_interval();
         if let Pass::AwaitingCut(floor) = self.pass {
-            return floor < context.messenger.turn.cut_status.certified.timestamp
-                || can_await_cut(context);
+            let is_certified = floor < context.messenger.turn.cut_status.certified.timestamp;
+            return (is_certified || can_await_cut(context)).then_some(()).ok_or(Obstacle::Timeout);
         }
         let (silence_timeout, max_result_bytes) =
             (timeouts.get_vote_timeout(), self.get_max_part_bytes());
         for Part { share, pending, .. } in &mut self.parts {
             let Some(pending) = pending else { continue };
-            let outage_start = context.policies.unresponsive_partitions.get(&share.partition);
-            if pending.start_time + context.get_share_timeout() <= now
-                || outage_start.is_some_and(|&time| time + ISOLATION_DELAY <= now)
-            {
-                return false;
+            if pending.start_time + context.get_share_timeout() <= now {
+                // Locking reads then prepare that partition first, and later reads wait less for it.
+                let outage_starts = &mut context.policies.unresponsive_partitions;
+                let outage_start = outage_starts.entry(share.partition).or_insert(now);
+                *outage_start = pending.start_time.min(*outage_start);
             }
+            let outage_start = context.policies.unresponsive_partitions.get(&share.partition);
             let is_silent = pending.send_time + silence_timeout <= now;
+            // The few homes of a small cluster would otherwise fill their queues during that time.
+            if outage_start.is_some_and(|&time| time + ISOLATION_DELAY <= now)
+                || is_silent && !context.is_cluster_large() && check_queue(context, true).is_err()
+            {
+                return Err(Obstacle::SilentPartition(share.partition));
+            }
             if is_silent {
                 let (partition, server) = (share.partition, pending.server);
                 context.messenger.report_timeout(Address {
@@ -684,7 +718,7 @@ impl Read {
                 context.send_message(address, ImmediateMessage::Read(request));
             }
         }
-        true
+        Ok(())
     }
 
     /// Makes the answers to earlier passes obsolete.

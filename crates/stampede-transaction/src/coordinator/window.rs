@@ -92,6 +92,11 @@ impl PrepareWindow {
         };
     }
 
+    /// Returns whether the worker has no CPU time to spare, or a partition is contended.
+    pub fn is_under_pressure(&self, now: Timestamp) -> bool {
+        self.is_saturated || self.contention_deadlines.values().any(|&deadline| deadline > now)
+    }
+
     /// Returns whether one of the participants of `votes` is a contended partition.
     #[inline]
     pub fn has_contended_participant(&self, votes: &Votes, now: Timestamp) -> bool {

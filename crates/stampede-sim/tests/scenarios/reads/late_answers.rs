@@ -1,4 +1,4 @@
-//! Among more than eight servers, a read whose answers are late takes no locks, and one that gets no answer still ends.
+//! A read whose answers are late takes no locks, and one that gets no answer still ends.
 
 use stampede_protocol::commit::{CommitBody, ReadMessage};
 use stampede_protocol::cut::CutStep;
@@ -53,9 +53,7 @@ fn reads_that_wait_for_a_late_commit_take_no_locks() {
     assert_late_commit_causes_no_locks(9);
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "reads took locks")]
 fn reads_among_three_servers_that_wait_for_a_late_commit_take_no_locks() {
     assert_late_commit_causes_no_locks(3);
 }

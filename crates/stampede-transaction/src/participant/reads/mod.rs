@@ -7,10 +7,12 @@ mod follower;
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use stampede_base::{CutStatus, MAX_SMALL_CLUSTER_SIZE};
 use stampede_execution::{Access, KeyRange, Mode};
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::result::is_failure_result;
@@ -25,7 +27,7 @@ use crate::PartitionService;
 use crate::admission::{check_congestion, check_queue};
 use crate::bulk_requests::check_restored;
 use crate::caller::Caller;
-use crate::concurrency::{LockManager, WaiterId};
+use crate::concurrency::{LockManager, Requester, Verdict, WaiterId};
 use crate::context::Context;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage};
@@ -48,6 +50,12 @@ impl Context<'_> {
         self.messenger.view.routing.servers.len() > MAX_SMALL_CLUSTER_SIZE
     }
 
+    /// Returns whether a strict read may outlast the read timeout without taking locks.
+    #[inline]
+    pub fn tolerates_slow_reads(&self) -> bool {
+        self.is_cluster_large() || !(self.has_backlog() || self.policies.is_under_pressure)
+    }
+
     /// Returns for how long cuts, or the passes of one read, may fail before reads take locks.
     #[inline]
     pub fn get_read_timeout(&self) -> Duration {
@@ -64,12 +72,10 @@ impl Context<'_> {
             .max(cut_count * period)
     }
 
-    /// Returns for how long a read waits for one share before it takes locks. Those would wait for the same
-    /// intents, and only serve to report an outage.
+    /// Returns for how long a read waits for one share before its partition counts as unresponsive.
     #[inline]
     pub fn get_share_timeout(&self) -> Duration {
-        let timeout = self.get_read_timeout();
-        if self.is_cluster_large() { timeout.max(ISOLATION_DELAY) } else { timeout }
+        self.get_read_timeout().max(ISOLATION_DELAY)
     }
 }
 
@@ -85,6 +91,9 @@ struct ShareRequest {
     caller: Option<Caller>,
 }
 
+/// The partition of a share, its home, and the pass of its read.
+type ShareId = (PartitionId, PartitionId, AttemptId);
+
 /// A read whose only share has held the response.
 pub(crate) struct AnsweredRead {
     pub attempt: AttemptId,
@@ -96,7 +105,7 @@ struct WaitingShare {
     request: ShareRequest,
     operations: SmallVec<[u8; 64]>,
     waiter: Option<WaiterId>,
-    /// The home has given up by then.
+    /// The home has given up by then, or resends the request.
     deadline: Timestamp,
 }
 
@@ -104,6 +113,8 @@ struct WaitingShare {
 #[derive(Default)]
 pub(crate) struct ReadShares {
     waiting: Slots<WaitingShare>,
+    /// Those of `waiting`. A home resends a request whose answer is late.
+    waiting_ids: FxHashSet<ShareId>,
     pub deciders: Deciders,
     /// The engine passes it to the home after each job.
     pub answered: Option<AnsweredRead>,
@@ -125,8 +136,12 @@ impl ReadShares {
         operations: &[u8],
         caller: Option<Caller>,
     ) {
-        if check_restored(context).and_then(|()| check_congestion(context)).is_err() {
-            return send_answer(context, home, ReadMessage::NeedsLocks);
+        if self.waiting_ids.contains(&(context.service.partition, home.partition, home.attempt)) {
+            return;
+        }
+        // A `Prepare` would be refused as well.
+        if let Err(error) = check_restored(context).and_then(|()| check_congestion(context)) {
+            return context.send_message(home, ImmediateMessage::Read(ReadMessage::Failed(error)));
         }
         let Some(timestamp) = Self::admit_step(context, step) else {
             return send_answer(context, home, ReadMessage::Outdated);
@@ -141,7 +156,7 @@ impl ReadShares {
             let share = self.remove_share(context.locks, context.service, job.slot);
             if context.now < share.deadline {
                 self.run_share(context, share.request, &share.operations, Some(share.deadline));
-            } else {
+            } else if matches!(share.request.step, ReadStep::ReadCut(_)) {
                 send_answer(context, share.request.home, ReadMessage::NeedsLocks);
             }
         }
@@ -256,18 +271,22 @@ impl ReadShares {
         accesses: &[Access],
         deadline: Option<Timestamp>,
     ) {
-        if let Err(error) = check_queue(context, false) {
-            let answer = if context.is_cluster_large() {
-                ReadMessage::Failed(error)
-            } else {
-                ReadMessage::NeedsLocks
-            };
-            return send_answer(context, request.home, answer);
-        }
         let (partition, slot) = (context.service.partition, self.waiting.get_next_slot());
+        let reader = Requester { partition, ..Requester::default() };
+        let is_stalled = (accesses.iter())
+            .any(|access| context.locks.test_holders(access, &reader) == Verdict::Stalled);
+        if let Err(error) = check_queue(context, is_stalled) {
+            return send_answer(context, request.home, ReadMessage::Failed(error));
+        }
+        self.waiting_ids.insert((partition, request.home.partition, request.home.attempt));
         let job = Job { partition, slot, kind: JobKind::ResumeShare };
         let waiter = Some(context.locks.await_resolutions(accesses, request.timestamp, job));
-        let deadline = deadline.unwrap_or_else(|| context.now + context.get_share_timeout());
+        // The results of a read that has since taken locks would only add to the load.
+        let timeout = match request.step {
+            ReadStep::ReadCut(_) if !context.tolerates_slow_reads() => context.get_read_timeout(),
+            _ => context.get_share_timeout(),
+        };
+        let deadline = deadline.unwrap_or(context.now + timeout);
         context.service.load.add_request(operations.len());
         let share = WaitingShare {
             request,
@@ -285,6 +304,8 @@ impl ReadShares {
         slot: Slot,
     ) -> WaitingShare {
         let mut share = self.waiting.take_item(slot);
+        let home = share.request.home;
+        self.waiting_ids.remove(&(service.partition, home.partition, home.attempt));
         locks.remove_waiter(&mut share.waiter);
         service.load.remove_request(share.operations.len());
         share
