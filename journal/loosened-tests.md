@@ -4,7 +4,7 @@ A model listed the tests that became weaker between 4d95198 and 6c2c1c53. Anothe
 
 | Test and change | Finding | Now |
 |---|---|---|
-| `move_does_not_duplicate_a_diverged_copy` accepts a diverged copy after the move (296dc3cd) | **Weaker, because the system is.** A move no longer compares the copies | The original assertions are the expected failure `move_leaves_no_diverged_copy` |
+| `move_does_not_duplicate_a_diverged_copy` accepts a diverged copy after the move (296dc3cd) | **Weaker, because the system is.** A move no longer compares the copies | `move_leaves_no_diverged_copy` has the original assertions, and passes since moves compare the copies again |
 | The simulated operator accepts `--accept-data-loss` beside a no-state joining copy (3a5ed642) | **Weaker for the remedy, in that state only.** The history check still permits no lost commit. A plain move, a power cut and one erased disk did not reach the state in 31 seeds | `power_cut_during_a_move_and_one_lost_disk_need_no_lossy_recovery` requires `--trust-disks` for that case. The exception stays, and has no scripted test |
 | `busy_worker_allows_for_the_network_delay_...` lost its gain of 10% (5d121449) | **Weaker.** The run of 2 s passed without the feature. In 8 seeds, workers that know the delay reach the full capacity, so the gain varies only with the others: 2 to 6% in 2 s, and 5 to 14% in 8 s | Both need 99.5% of the capacity instead of 85%, which none of the 16 runs without the feature reaches. Most of 5 seeds must gain 5% instead of 4% |
 | The log's `any_flipped_bit_costs_at_most_one_partition...` flips every 29th byte (aa1bf0f8) | The original is unchanged in `damage.rs`. Its namesake for images had the larger step | That one flips every third byte too, and passes |

@@ -23,6 +23,10 @@ One showed [a bug](draining-queue-caused-elections.md). In these, the test was w
 | `paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most` | 4 of 24 | Only beside a delay of 5 ms. The p99 of transfers then typically rises by 2.2 ms, and the bound is 2.5. That of reads is the fifth slowest of 500 | At that delay, the same bounds for most of 13 seeds. Every seed takes no locks, and stays under 4.2 and 50 ms. The other delays are unchanged | At 4 of 4 if an output may wait one more period |
 | `move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary` | 10 of 24 | This expected failure shows its bug with about half of the seeds | It tries up to 20 | |
 
+A model that wrote none of these replacements compared them with 0.2.0. `assert_for_most_seeds` holds the original seed to the original bound, so all are as strict, except
+`cuts_succeed_beside_a_saturated_worker`. That test now allows its original seed and most others no refusal up to 750 us, and at 900 us one of ten seeds must meet all original assertions.
+**Seed 8 does not at 900 us**: it refuses 622 of 4,000 transfers. So do 9 of 22 other seeds, and 9 of 20 failed the original test.
+
 **A failed attempt.** Ending a client's long samples early, as a server does, was meant to show an overload sooner. The refusals fell to between 3,400 and 5,200 instead.
 
 `accepted_loss_is_reported`, on real processes, failed once, and its message was lost. It read a feed's `lost_count` just after the last commit, but a timer drops the changes later. It now waits until
@@ -45,7 +49,21 @@ standard deviation of 80. So about one in 20 changes of timings fails it. **It i
 No commit since 2b73da5a has lowered it. The example `stability`, with the same load and a migration, commits 1,317 a second there from the third second on, and 1,507 at 601caa20. Each is the mean of 16 seeds, which deviate by about 200.
 
 Locks are the limit: the workers are 65% idle, and refuse the excess in 96% of the ticks. [A short queue commits smaller groups](one-scheduler.md) than the long one with which the bound was set.
-The low periods coincide with expired reservations, which hold hot rows for a whole lease. Quarters of a second without an expiry commit 1,424 a second, and those with five or more 1,102. That is a correlation, and the next lead.
+The low periods coincide with expired reservations, which hold hot rows for a whole lease. Quarters of a second without an expiry commit 1,424 a second, and those with five or more 1,102.
+
+**The leases are not the cause.** In one trace, 21 of 102 reservations expired, each while its client waited for the answer of another partition, for up to 600 ms. Ending all of them after 40 ms gains nothing.
+The interactive baskets are the cause, although they are only 2%: without them the cluster commits all 2,400 a second. Their `Reserve`s wait for locks, and younger additions queue behind them.
+A lead for reservations shortens that wait, but then other writers starve.
+
+| Experiment at 3e463849, 12 offsets each | Mean | Lowest |
+|---|--:|--:|
+| Unchanged | 1,337 | 1,208 |
+| No interactive baskets | 2,421 | 2,370 |
+| A `Reserve` skips the admission queue | 1,348 | 1,208 |
+| Reservations end after 40 ms | 1,290 | 1,159 |
+| Reservations and their commits rank as 1 s older. Three scenarios fail, among them `version_check_with_a_write_does_not_starve_among_reservations` | 1,563 | 1,362 |
+
+Earlier attempts changed the windows and the periods:
 
 | Attempt, none kept | Offsets | Mean | Lowest |
 |---|--:|--:|--:|

@@ -112,6 +112,14 @@ A model reviewer who wrote none of them read these changes, and ran only the las
 | Node's `overwrite_drafts`, in a4e2c687 | The same assertion on 200 rows, with a new kind of signal. A plain signal now gets 100 attempts at the race instead of 200 |
 | `reads_and_writes_of_each_principal_keep_their_own_client`, in 3fafca25 | It was looser: it empties the pool before each call, so a pool that replaced its client at every call would have passed. The reviewer added an assertion that two calls return the same client |
 
+## Three tests that were still looser
+
+| Test | Now |
+|---|---|
+| `cuts_succeed_beside_a_saturated_worker` | As strict as in 0.2.0 up to 750 us. [At 900 us](scenarios-that-fail-under-other-seeds.md#offsets-3001-to-3020) another seed may meet the original assertions in place of seed 8 |
+| `test_repeated_import_returns_a_hold_once` | It has no race. The versions of the two rows must show that the import replaced the hold no later than it wrote the stock |
+| The mutation `restart-before-the-ceiling` | `candidate-ignores-the-ceilings` and `forced-vote-ignores-its-ceiling` each remove one wait. The first passed the bound of 600 ms with 528 to 573, so that is now 520. A restart takes 502 to 505 ms in 248 seeds |
+
 ## Two tests that failed now and then
 
 | Test | Cause | Change |

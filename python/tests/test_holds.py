@@ -1,7 +1,6 @@
 """`first_of`, `on_expire` and the other options of a hold, through each interface."""
 
 import json
-import signal
 import subprocess
 import time
 import urllib.error
@@ -86,25 +85,17 @@ def test_repeated_import_returns_a_hold_once(private_servers, table):
     filler = {**stock, "sort_key": "filler", "row": {"text": "x" * 70_000}}
     address = private_servers[0]["address"]
     run_command(private_servers, "import", "-", "--keep-keys", text=json.dumps(hold))
-    command = [BINARY, "import", "-", "--keep-keys", "--cluster", address]
+    text = "\n".join(map(json.dumps, [{**stock, "row": {"available": 0}}, hold, *[filler] * 50]))
+    assert run_command(private_servers, "import", "-", "--keep-keys", text=text).returncode == 0
     with stampede.Client(address) as client:
-
-        def expire_hold():
-            client.execute(Transaction().update(table, "lamp", "hold", ttl=0.001))
-            while client.get(table, "lamp", "hold") is not None:
-                time.sleep(0.01)
-
-        # The hold of the first import expires after the second has written the stock.
-        with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as process:
-            for line in [{**stock, "row": {"available": 0}}, hold, *[filler] * 50]:
-                print(json.dumps(line), file=process.stdin, flush=True)
-            process.stdin.close()
-            while client.get(table, "lamp", "east") is None:
-                pass
-            process.send_signal(signal.SIGSTOP)
-            expire_hold()
-            process.send_signal(signal.SIGCONT)
-        expire_hold()
+        read = Transaction().get(table, "lamp", "east").get(table, "lamp", "hold")
+        stock_result, hold_result = client.execute(read).results
+        # Versions order the writes of a partition. The hold of the first import could otherwise
+        # have expired after the second had written the stock.
+        assert 0 < hold_result.version <= stock_result.version
+        client.execute(Transaction().update(table, "lamp", "hold", ttl=0.001))
+        while client.get(table, "lamp", "hold") is not None:
+            time.sleep(0.01)
         assert client.get(table, "lamp", "east") == {"available": 1}
 
 

@@ -222,6 +222,7 @@ fn restart_of_all_servers_does_not_move_commit_times_ahead() {
         let commit = simulation.execute(1, &create_transfer(&simulation)).unwrap();
         let (commit_us, end_us) = (commit.timestamp.to_unix_us(), simulation.get_wall_clock_us());
         assert!(commit_us <= end_us, "seed={seed}: the commit is {} us ahead", commit_us - end_us);
-        assert!(end_us - start_us < 600_000, "seed={seed}: it took {} us", end_us - start_us);
+        // The ceiling is 500 ms ahead. An election that starts before it is ignored, and must time out.
+        assert!(end_us - start_us < 520_000, "seed={seed}: it took {} us", end_us - start_us);
     }
 }

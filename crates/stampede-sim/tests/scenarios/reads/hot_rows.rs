@@ -174,16 +174,21 @@ fn is_cut_notice(message: &Message) -> bool {
     matches!(message.body, Body::Peer(PeerMessage::Cut(_)))
 }
 
+/// Returns the number of repeated reads, and the refused transfers and reads of a run without reads and one with.
+fn saturate_worker(seed: u64, cost_us: u64) -> (u64, [[usize; 2]; 2]) {
+    let mut options = Options::new(seed, 3);
+    options.cpu.commit_cost = Duration::from_micros(cost_us);
+    let mut simulation = create_accounts(options);
+    let refusal_counts = [None, Some(Consistency::Strict)]
+        .map(|consistency| offer_transfers(&mut simulation, consistency).1);
+    (simulation.count_marks("read repeated"), refusal_counts)
+}
+
 #[test]
 fn cuts_succeed_beside_a_saturated_worker() {
     for cost_us in [450, 600, 750, 900] {
         assert_for_most_seeds(8..13, |seed| {
-            let mut options = Options::new(seed, 3);
-            options.cpu.commit_cost = Duration::from_micros(cost_us);
-            let mut simulation = create_accounts(options);
-            let refusal_counts = [None, Some(Consistency::Strict)]
-                .map(|consistency| offer_transfers(&mut simulation, consistency).1);
-            let count = simulation.count_marks("read repeated");
+            let (count, refusal_counts) = saturate_worker(seed, cost_us);
             let context = format!(
                 "commit_cost={cost_us}us: {count} of 500 reads were repeated, refusals: {refusal_counts:?}"
             );
@@ -198,9 +203,13 @@ fn cuts_succeed_beside_a_saturated_worker() {
             }
             assert!(count < 200, "seed {seed}: {context}");
             let admitted_read_count = 500 - refusal_counts[1][1] as u64;
-            (20 * count < admitted_read_count).then_some(()).ok_or(context)
+            let has_early_refusal = cost_us < 900 && refusal_counts != [[0; 2]; 2];
+            (20 * count < admitted_read_count && !has_early_refusal).then_some(()).ok_or(context)
         });
     }
+    // At 900 us, two seeds in five overload a home.
+    let is_undisturbed = |seed| matches!(saturate_worker(seed, 900), (..25, [[0, 0], [0, 0]]));
+    assert!((8..18).any(is_undisturbed), "every seed refuses requests or repeats 25 reads");
 }
 
 #[test]

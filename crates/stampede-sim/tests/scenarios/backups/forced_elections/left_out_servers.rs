@@ -124,6 +124,24 @@ fn paused_members_resume_with_the_third_server_or_with_trusted_disks() {
 }
 
 #[test]
+fn three_paused_members_elect_without_the_voting_delay() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    commit_deposit(&mut simulation);
+    let members = simulation.get_members(HOME);
+    let old_epoch = get_status(&simulation, members[0]).epoch;
+    members.into_iter().for_each(|server| simulation.pause_server(server));
+    simulation.run_for(5 * FAILOVER_LIMIT);
+    members.into_iter().for_each(|server| simulation.resume_server(server));
+    let duration = simulation.wait_until("a primary is elected", |simulation| {
+        let primary = simulation.find_primary(HOME);
+        primary.is_some_and(|server| get_status(simulation, server).epoch > old_epoch)
+    });
+    // A candidate withholds its own grant for twice the failure timeout.
+    let failure_timeout = simulation.get_options().settings.failure_timeout;
+    assert!(duration < failure_timeout, "the election took {duration:?}");
+}
+
+#[test]
 fn pauses_that_a_primary_has_followed_delay_no_failover() {
     for paused_count in 1..=3 {
         let mut simulation = create_cluster(Options::new(1, 3));
