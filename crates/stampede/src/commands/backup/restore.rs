@@ -49,7 +49,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.verify_only {
         return process_backup(&arguments, None).await;
     }
-    let client = arguments.cluster.connect().await?;
+    let mut options = arguments.cluster.to_client_options()?;
+    // One late answer among those of all partitions fails the restore, which itself loads the servers.
+    options.settings.timeout = options.settings.partition_timeout;
+    let client = Client::connect(options).await?;
     let mut target = RestoreTarget::new(&client);
     let result = match target.close_partitions(arguments.discard_commits).await {
         Ok(()) => process_backup(&arguments, Some(&client)).await,

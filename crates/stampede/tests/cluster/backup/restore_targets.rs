@@ -97,6 +97,21 @@ async fn second_restore_that_fails_after_reading_its_backup_reopens_nothing() {
 }
 
 #[tokio::test]
+async fn restore_outlasts_a_stall_beyond_the_default_timeout() {
+    let (directory, mut target) = (tempfile::tempdir().unwrap(), TestCluster::start().await);
+    let bytes = std::fs::read(create_counter_backup(directory.path()).await).unwrap();
+    let mut restore = spawn_command(&target, &["restore", "--input", "-"], Stdio::piped());
+    wait_until("the cluster is closed", async || is_closed(&target).await).await;
+    (0..3).for_each(|index| target.pause_server(index));
+    restore.stdin.take().unwrap().write_all(&bytes).await.unwrap();
+    tokio::time::sleep(stampede_client::Settings::default().timeout + Duration::from_secs(1)).await;
+    (0..3).for_each(|index| target.resume_server(index));
+    let output = restore.wait_with_output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(read_counter(&target.connect().await, "key").await, Ok(1));
+}
+
+#[tokio::test]
 async fn cluster_that_is_created_for_a_restore_is_closed_until_one_succeeds() {
     let (directory, mut target) = (tempfile::tempdir().unwrap(), start_empty_servers().await);
     let path = create_counter_backup(directory.path()).await;
