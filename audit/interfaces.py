@@ -17,7 +17,7 @@ from audit.record import UNKNOWN_CODE, Json, Response
 HTTP_TIMEOUT_MARGIN = 1.0
 RETRY_TIMEOUT = 300.0
 RETRY_DELAY = 0.05
-JSON_LINES_COMMANDS = {"export", "scan-table"}
+JSON_LINES_COMMANDS = {"export", "feed", "scan-table"}
 
 Result = TypeVar("Result")
 Buffer = TypeVar("Buffer", stampede.Transaction, stampede.InteractiveTransaction)

@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from audit.interfaces import Cluster, send_http
@@ -65,12 +65,19 @@ class Server:
         wait_until(self._has_exited, f"server {self.server_id} exits")
         self._pid = None
 
-    def start_process(self, *flags: str) -> None:
-        """Start the server with the additional `flags`, and whatever its data directory holds."""
-        command = [*self._command, *flags]
+    def start_process(self, *flags: str, wrapper: Sequence[str] = ()) -> None:
+        """Start the server with the additional `flags`, and whatever its data directory holds.
+
+        The command `wrapper` must replace itself with the server.
+        """
+        command = [*wrapper, *self._command, *flags]
         with self._log_path.open("a") as log:
             self._process = subprocess.Popen(command, stdout=log, stderr=log, group=self.group_id)
         self._pid = self._process.pid
+
+    def has_library(self, name: str) -> bool:
+        """Return whether the running process has mapped a file whose path contains `name`."""
+        return name in Path(f"/proc/{self._pid}/maps").read_text()
 
     def find_panics(self) -> list[str]:
         """Return the lines of the log that report a panic. A later restart would hide one."""

@@ -12,9 +12,11 @@ from pathlib import Path
 
 import stampede
 
-from audit import state, workload
+from audit import large_rows, state, workload
 from audit.background import run_background_sale
 from audit.baskets import run_basket_sessions
+from audit.cancellations import run_cancelling_sessions
+from audit.choices import run_choice_sessions
 from audit.commands import run_and_count_kills
 from audit.failing_clients import run_failing_clients
 from audit.faults import Injector
@@ -77,8 +79,8 @@ def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> 
         for observation in observe_feed(record):
             recorder.write_event(observation)
     if options.has_continuous_backup:
-        for shop_state in export_past_states(cluster.binary, location, record.faults, rng):
-            recorder.write_event(shop_state)
+        for event in export_past_states(cluster.binary, location, record.faults, rng):
+            recorder.write_event(event)
         shutil.rmtree(location)
     recorder.write_event(_observe_copies(cluster))
     recorder.write_event(_observe_intents(cluster))
@@ -101,6 +103,7 @@ def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> 
                     orders = rng.choices(record.orders, k=RESTORED_KEY_COUNT)
                     shop_state.statuses = {order.name: query_key(client, order) for order in orders}
                     recorder.write_event(shop_state)
+                    recorder.write_event(large_rows.observe_totals(target, "restored"))
         recorder.write_event(rows)
     for path in paths:
         path.unlink()
@@ -115,6 +118,7 @@ def _run_workload(
         state.create_rows(client, sku_count)
         if not options.old_binary:
             create_stock(client)
+            large_rows.create_accounts(client)
 
     # The sale of an upgrade stays a client of the old release throughout.
     sale_cluster = replace(cluster, binary=options.old_binary or cluster.binary)
@@ -167,7 +171,8 @@ def _run_clients(options: RunOptions, injector: Injector, sku_count: int) -> Non
         ),
     ]
     if not options.old_binary:
-        processes.append(spawner.Process(target=run_shop_sessions, args=(context,)))
+        targets = run_shop_sessions, run_choice_sessions, run_cancelling_sessions
+        processes += [spawner.Process(target=target, args=(context,)) for target in targets]
     for process in processes:
         process.start()
     try:

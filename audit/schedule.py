@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from audit import commands, replacement
+from audit import clocks, commands, copies, large_rows, replacement
 from audit.faults import Injector
 from audit.local_cluster import wait_until_healthy
 from audit.record import FORCED_RECOVERY, UPGRADE, Fault
@@ -21,6 +21,7 @@ class FaultKind:
     needs_processes: bool = True
     needs_disks: bool = False
     needs_network: bool = False
+    needs_shop: bool = False
     min_server_count: int = 3
 
 
@@ -111,6 +112,12 @@ FAULT_KINDS = {
     "stop-all": FaultKind(Injector.stop_all_servers, False),
     "full-memory": FaultKind(Injector.exhaust_memory, False),
     "full-disk": FaultKind(Injector.exhaust_disk, False, needs_disks=True),
+    "clock-step": FaultKind(clocks.step_clock, True),
+    "large-rows": FaultKind(
+        large_rows.copy_large_rows, False, needs_processes=False, needs_shop=True
+    ),
+    "promotion": FaultKind(copies.promote_standby, False, needs_shop=True),
+    "slow-backup": FaultKind(copies.restart_slow_backup, False, needs_shop=True),
     "isolate": FaultKind(_isolate, True, needs_network=True),
     "cut-peers": FaultKind(_cut_peers, True, needs_network=True),
     "cut-clients": FaultKind(_cut_clients, True, needs_network=True),

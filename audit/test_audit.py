@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from audit import choices
+from audit.cancellations import CANCELLATION_PROMISE
 from audit.checks import check_record, shop, shop_reads
 from audit.checks.availability import GAP_PROMISE, PAUSE_PROMISE
 from audit.checks.baskets import ORDER_PROMISE, find_order_violation
@@ -111,6 +113,11 @@ def return_row_with_stock(record: Record) -> None:
     next(answer for answer in failures if answer.rows).rows[0] = INITIAL_ROW
 
 
+def postdate_commit(record: Record) -> None:
+    state = next(state for state in record.shop_states if state.source == "final")
+    state.orders[find_choice(record).name]["time"] += 3600 * 10**6
+
+
 def drop_expiry(record: Record) -> None:
     record.changes.remove(next(change for change in record.changes if change["kind"] == "expire"))
 
@@ -138,7 +145,8 @@ def omit_restored_order(record: Record) -> None:
 def test_short_run_keeps_the_safety_promises(record_directory: Path) -> None:
     report = check_record(load_record(record_directory), None)
     assert report.case_counts["P1 an acknowledged commit is never lost"] > 100
-    assert report.case_counts[DELETION_PROMISE] > 0
+    for promise in (DELETION_PROMISE, CANCELLATION_PROMISE, choices.CHOICE_PROMISE):
+        assert report.case_counts[promise] > 0, promise
     # A test machine may stall for any time, so the simulator asserts the bounds on time.
     assert set(report.violations) <= {GAP_PROMISE, PAUSE_PROMISE}, report.format_text()
 
@@ -157,6 +165,7 @@ def test_short_run_keeps_the_safety_promises(record_directory: Path) -> None:
         (lose_basket, ORDER_PROMISE),
         (add_long_gap, GAP_PROMISE),
         (skip_first_warehouses, shop.CHOICE_PROMISE),
+        (postdate_commit, shop.TIME_PROMISE),
         (drop_expiry, shop.HOLD_PROMISE),
         (read_uncommitted_stock, shop_reads.STATE_PROMISE.format("stale")),
     ],
@@ -211,3 +220,25 @@ def test_reads_during_two_baskets(reads: list[tuple[str, int]], is_serializable:
     ]
     baskets += [create_read(row, value, time) for time, (row, value) in enumerate(reads, 1)]
     assert (find_order_violation(baskets) is None) == is_serializable
+
+
+@pytest.mark.parametrize(
+    ("lines", "has_labels", "failure", "is_serializable"),
+    [
+        ([(["east", "north"], -1), (["north"], -1)], False, (1, [1]), False),
+        ([(["east", "north"], -1), (["north"], -3)], False, (1, [1]), True),
+        ([(["credit"], -1), (["north"], -3)], True, (1, [1]), True),
+        ([(["credit"], -1), (["north"], -3)], True, (1, [2]), False),
+        ([(["credit"], -1), (["north"], -3)], False, (1, [2]), True),
+    ],
+)
+def test_failure_during_a_sale(
+    lines: list[choices.Line],
+    has_labels: bool,
+    failure: tuple[int, list[int]],
+    is_serializable: bool,
+) -> None:
+    sale = choices.Outcome([(["credit"], 1), (["north"], -1)], False, ["credit", "north"])
+    outcomes = [sale, choices.Outcome(lines, has_labels, failure=failure)]
+    values = {"east": 1, "north": 2, "credit": 0}
+    assert choices.has_serial_order(values, outcomes) == is_serializable

@@ -18,11 +18,14 @@ HOLD_PROMISE = "shop: a hold is deleted or expires, exactly once"
 LIFETIME_PROMISE = "shop: a payment fails only after the hold's lifetime"
 FEED_PROMISE = "shop: the feed has each change, in timestamp order"
 FEED_ORDER_PROMISE = "shop: the changes of a feed's row are in real-time order"
+TIME_PROMISE = "shop: a commit time lies between the request and its acknowledgement"
 ABORTED_CODES = {"condition_failed", "cancelled", "status-aborted"}
 OPEN_CODES = RETRYABLE_CODES | {UNKNOWN_CODE}
 EXPIRED_CODES = {"key_expired", "status-expired"}
 # A row may expire this many seconds early, with the rounding of the two clocks.
 LIFETIME_TOLERANCE = 0.002
+# A server adopts a wrong clock that is within this many seconds of those of its peers.
+CLOCK_TOLERANCE = 0.01
 
 
 def check_shop(record: Record, history: ShopHistory, report: Report) -> None:
@@ -32,6 +35,9 @@ def check_shop(record: Record, history: ShopHistory, report: Report) -> None:
     for name, row in history.rows.items():
         report.add_case(ANSWER_PROMISE, row["count"] == 1, (name, row))
         _check_choices(history, history.orders[name], report)
+        start_time, end_time = history.orders[name].start_time, history.end_times[name]
+        is_kept = start_time - CLOCK_TOLERANCE <= row["time"] / 1e6 <= end_time + CLOCK_TOLERANCE
+        report.add_case(TIME_PROMISE, is_kept, (name, start_time, row["time"], end_time))
     releases = Counter(_list_released_holds(history, history.final_state))
     for name in history.holds.keys() | releases.keys():
         end_count = releases[name] + (name in history.expiry_times_us)

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from audit.interfaces import Cluster
 from audit.local_cluster import wait_until
-from audit.record import Fault
+from audit.record import Fault, Observation
 from audit.shop import model
 from audit.shop.model import ShopState
 
@@ -21,6 +21,7 @@ TABLE_FLAGS = [f"--table={table}" for table in model.TABLES]
 MAX_FOLLOWER_LIFETIME = 10.0
 EXPORT_COUNT = 8
 MAX_TIME_AFTER_FAULT = 3.0
+READABLE_BACKUP_PROMISE = "a continuous backup can be read at each time that it holds"
 
 
 def export_state(cluster: Cluster, source: str, start_time: float) -> ShopState:
@@ -60,20 +61,29 @@ def follow_cluster(cluster: Cluster, location: Path) -> Iterator[None]:
 
 def export_past_states(
     binary: Path, location: Path, faults: list[Fault], rng: random.Random
-) -> Iterator[ShopState]:
+) -> Iterator[ShopState | Observation]:
     """Yield the rows at times shortly after `faults`. The servers must use this machine's clock."""
     for fault in rng.choices(faults, k=EXPORT_COUNT) if faults else []:
         cut_time = fault.start_time + rng.uniform(0, MAX_TIME_AFTER_FAULT)
-        date = datetime.datetime.fromtimestamp(cut_time, datetime.UTC)
-        command = [str(binary), "export", f"--input={location}", *TABLE_FLAGS]
-        command += [f"--as-of={date.isoformat(timespec='microseconds')}"]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
-        if result.returncode == 0:
-            state = _parse_state("continuous backup", date.timestamp(), result.stdout)
-            state.cut_time_us = int(date.timestamp()) * 1_000_000 + date.microsecond
-            yield state
-        else:
-            print(f"after {fault.name}: {result.stderr.strip()}", flush=True)
+        yield from export_past_state(binary, location, cut_time)
+
+
+def export_past_state(
+    binary: Path, location: Path, cut_time: float
+) -> list[ShopState | Observation]:
+    """Return the rows at `cut_time` and whether the export failed, unless it lacks that time."""
+    date = datetime.datetime.fromtimestamp(cut_time, datetime.UTC)
+    command = [str(binary), "export", f"--input={location}", *TABLE_FLAGS]
+    command += [f"--as-of={date.isoformat(timespec='microseconds')}"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if "the backup lacks the time" in result.stderr:
+        print(f"          {result.stderr.strip()}", flush=True)
+        return []
+    if result.returncode != 0:
+        return [Observation(READABLE_BACKUP_PROMISE, result.stderr.strip())]
+    state = _parse_state("continuous backup", date.timestamp(), result.stdout)
+    state.cut_time_us = int(date.timestamp()) * 1_000_000 + date.microsecond
+    return [state, Observation(READABLE_BACKUP_PROMISE, None)]
 
 
 def _parse_state(source: str, start_time: float, text: str) -> ShopState:
