@@ -22,7 +22,7 @@ A fixed multiple of that budget had been tried, in runs that did not show the bu
 
 **Fix.** A worker that is behind its pace may write as much as it has logged since its last parts, up to 16 MiB.
 
-**Measured** on a saturated machine: 608 and 672 MiB. Larger writes of the images' chunks gave 704 and 736 MiB, and were not kept. The rest is planned: 256 MiB before a cycle, 153 MiB during it, the unsynced backlog,
+**Measured** on a saturated machine: 608, 672 and 736 MiB. Larger writes of the images' chunks gave 704 and 736 MiB, and were not kept. The rest is planned: 256 MiB before a cycle, 153 MiB during it, the unsynced backlog,
 the images and the spare files.
 
 **Test.** `checkpoints_keep_their_pace_while_each_turn_logs_megabytes`. With 12 MiB of data it peaks at 116 MiB, and at 320 MiB without the fix.
