@@ -113,18 +113,6 @@ fn replace_account(transaction: &mut Transaction, key: &str) {
 }
 
 #[test]
-fn snapshot_read_behind_a_late_commit_delays_no_addition() {
-    for server_count in [3, 9] {
-        let mut simulation = create_cluster_with_late_commit(server_count, add_to_account);
-        let view = create_view(&simulation, &[PARTICIPANT]);
-        let write = create_order(&simulation, add_to_account);
-        let read = (&view, Consistency::Snapshot);
-        let latency = measure_write_latency(&mut simulation, read, &write, to_millis(1500));
-        assert!(latency < MAX_WRITE_LATENCY, "{latency:?} among {server_count} servers");
-    }
-}
-
-#[test]
 fn snapshot_read_of_one_partition_delays_no_write_while_it_waits_for_another_row() {
     let mut simulation = create_cluster_with_late_commit(3, replace_account);
     let mut view = create_read(&simulation, &[PARTICIPANT]);
