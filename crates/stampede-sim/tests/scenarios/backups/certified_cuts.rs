@@ -85,6 +85,10 @@ fn successor_lists_no_cut_of_which_its_predecessor_was_no_member() {
         is_cut_notice(message)
             && [message.source, message.destination].contains(&Node::Server(fast_server))
     });
+    // The demand of the capture may reach only that server.
+    let other_server = simulation.find_primary(PARTICIPANT).unwrap();
+    let turn = &simulation.iterate_workers(other_server).next().unwrap().get_environment().turn;
+    turn.cuts.update(|barrier| barrier.record_demand(turn.now + to_millis(1000)));
     alternate_commits(&mut simulation, &mut capture, to_millis(200));
     assert_eq!(alternate_commits(&mut simulation, &mut capture, to_millis(100)), 0);
     let (old_count, election_time_us) =
