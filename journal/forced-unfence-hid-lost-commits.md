@@ -8,7 +8,7 @@ committed again. The feeds were not suspended and their positions were below the
 **Cause.** The request only reset the role.
 
 **Fix.** Each partition opens with the barrier of a promotion (R62), and the command takes the last steps of a restore. It first fences and claims every partition, so a plain `unfence` cannot
-finish an interrupted command. A repetition opens all partitions again while any is fenced, and otherwise only takes the last steps. `--force` does all this for an unclaimed fence too, because a source
+finish an interrupted command. A repetition opens all partitions again. `--force` does all this for an unclaimed fence too, because a source
 cannot know of a promotion that has not reached it.
 
 A second model tester found two gaps in that fix. The command did nothing on a source without a fence, as after an unplanned promotion; now it fences and opens that too.
@@ -33,3 +33,48 @@ and assuming an earlier one would put later restores of its backups below the re
 The test is `later_continuation_of_a_recovered_log_is_higher_whatever_dates_its_end`.
 
 **Cost.** Such a cluster uses up the versions of two more restores, once. If the command of 0.2.0 later restores the same backup, it continues below the restore of this release.
+
+## An unfinished command disabled the next one
+
+**Found by** a model tester of the operator's tools.
+
+The command skipped the opening if no partition was fenced and any had the record of an incomplete opening. That record does not say which command wrote it, or when. So after a restore that was killed in its last step,
+a forced unfence at any later time reported success, with unsuspended feeds and versions below the successor's.
+
+**Fix.** The shortcut is gone. A repetition now costs the whole command. The test is `forced_unfence_acts_like_a_restore_although_an_earlier_one_missed_its_last_step`.
+
+## A server of 0.2.0 left the source fenced
+
+**Found by** the same tester. The command fenced a serving cluster, and then sent a request that 0.2.0 cannot decode, on every repetition.
+
+**Fix.** At cluster version 1 it first asks for the servers' releases, and refuses while one of 0.2.0 runs. If such a server starts during the command, upgrade it and repeat the command.
+The test is `forced_unfence_changes_nothing_while_a_server_lacks_cluster_version_2`.
+
+## A repetition lifted the source above its backups
+
+**Found by** the same tester. Each run added 2^43 to the version clock, and a restore or a promotion of an older copy adds that once. After two runs, a consumer dropped 20 of 20 changes of the restored cluster as repeats.
+
+An unfence must exceed each successor of the present log, and a successor of an old copy must exceed any number of unfences. So after the first unfence, neither an unfence nor a successor may skip again.
+
+**Fix.** A forced unfence appends the cluster's own id to the partition's record of source clusters, which backups and standbys of every release copy. Each continuation of such a log keeps its version clock, and starts there,
+at least one era above the known log. It takes the ordinary skip if the log is over 4.7 s ahead of that clock. Other logs continue as before.
+
+| Option, compared on paper | Result |
+|---|---|
+| A new record or field | A standby of 0.2.0 would not report it, and a source at version 1 could not store it |
+| Skip if the clocks are before the last commit, as a recovery does | One clock that was ahead then lifts a successor above the next unfence |
+
+**Tests.** `versions_rise_through_any_sequence_of_forced_unfences_and_successors` and `promotion_of_an_older_standby_continues_above_repeated_forced_unfences`.
+
+**Cost.** The successor of a reopened source has the time since the unfence as its margin, instead of 2^43 indexes. It reuses versions if it lacks over 2^22 entries of a partition, and most clocks are so far behind
+that the version clock points into those. A command of 0.2.0 still skips, so a later unfence stays below its successor.
+
+**Remains.** The first unfence after a lossy recovery of a cluster that was never restored skips 2^44 more, so a copy from before that recovery continues below it
+(`restore_continues_above_a_later_lossy_recovery_and_forced_unfence`). Giving every first restore that skip would order them, but then any later restore by a command of 0.2.0 would be lower.
+
+## A fence ended an interrupted promotion
+
+**Found by** the same tester, by reading. `fence` and `unfence --force` on a partly promoted standby replaced the roles of its open partitions before they failed. A repeated promotion reads the cut from those roles, and so found none.
+
+**Fix.** A fence first inspects the partitions, and changes nothing if one is a standby. An unavailable partition delays the other fences by 1 s, and prevents them while a promotion is incomplete.
+The test is `fence_leaves_an_interrupted_promotion_repeatable`.

@@ -8,9 +8,14 @@
 //! A later restore of the same backup cannot know of those skips. So a restore starts a *version clock*,
 //! which gains one index per microsecond, and a recovery of a restored partition skips only up to it. The
 //! log stays below that clock, and every later restore starts above it (R38).
+//!
+//! An old backup cannot know the number of forced unfences either. So only the first one skips, and every
+//! continuation of the log that it has opened keeps its version clock.
 //! See `journal/versions-from-the-wall-clock.md`.
 
 mod clock;
+#[cfg(test)]
+mod unfence_tests;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -84,7 +89,7 @@ pub(crate) fn compute_lossy_recovery_delay(
     Duration::from_micros((MIN_DATA_LOSS_INDEX_GAP + MAX_CLOCK_JITTER_US).saturating_sub(gap))
 }
 
-/// The partition that a restore or a promotion continues.
+/// The partition that a restore, a promotion or a forced unfence continues.
 pub(crate) struct RestoreSource {
     pub cluster: ClusterId,
     pub last_index: LogIndex,
@@ -101,19 +106,29 @@ impl RestoreSource {
         rng: &mut impl Rng,
     ) -> (LogIndex, RestoreMetadata) {
         let RestoreMetadata { mut source_clusters, version_clock_offset, .. } = self.metadata;
-        let index = choose_first_index(
-            self.last_index,
-            version_clock_offset,
-            self.unix_time,
-            unix_time,
-            rng,
-        );
-        source_clusters.push(self.cluster);
-        let metadata = RestoreMetadata {
-            source_clusters,
-            version_clock_offset: compute_version_clock_offset(index, unix_time),
-            unix_ms: unix_time.as_millis() as u64,
+        // Only a forced unfence makes a cluster its own source.
+        let is_reopened = source_clusters.last() == Some(&self.cluster);
+        // A promotion dates itself one interval back. A log beyond that shows a wrong clock.
+        let max_index = read_version_clock(version_clock_offset, unix_time + DATA_LOSS_INTERVAL);
+        let (index, version_clock_offset) = if is_reopened && self.last_index <= max_index {
+            let index = read_version_clock(version_clock_offset, unix_time)
+                .max(self.last_index.saturating_add(MIN_DATA_LOSS_INDEX_GAP));
+            (index.saturating_add(rng.random_range(0..MAX_CLOCK_JITTER_US)), version_clock_offset)
+        } else {
+            let index = choose_first_index(
+                self.last_index,
+                version_clock_offset,
+                self.unix_time,
+                unix_time,
+                rng,
+            );
+            (index, compute_version_clock_offset(index, unix_time))
         };
+        if !is_reopened {
+            source_clusters.push(self.cluster);
+        }
+        let unix_ms = unix_time.as_millis() as u64;
+        let metadata = RestoreMetadata { source_clusters, version_clock_offset, unix_ms };
         (index, metadata)
     }
 }

@@ -33,7 +33,8 @@ pub const UNKNOWN_SOURCE_END_MS: u64 = u64::MAX;
 /// What the last restore or promotion has recorded in a partition. Without one, all fields are empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RestoreMetadata {
-    /// The clusters that the partition descends from, the oldest first.
+    /// The clusters that the partition descends from, the oldest first. After a forced unfence, the last one is the
+    /// partition's own (R38).
     pub source_clusters: Vec<ClusterId>,
     /// See [`ReplicaStatus::version_clock_offset`].
     pub version_clock_offset: u64,

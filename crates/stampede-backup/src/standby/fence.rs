@@ -1,21 +1,32 @@
 //! The fence of a source, and its claim by the one cluster that continues it (R63).
 
+use std::time::Duration;
+
+use futures_util::future::join_all;
 use stampede_client::Client;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClusterId, PartitionId};
-use stampede_protocol::standby::{RoleReport, StandbyRequest};
+use stampede_protocol::standby::{Role, RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 
 use super::{ClusterRoles, StandbyError, call_partition, collect_reports};
+use crate::cluster::run_with_timeout;
+
+/// An unavailable partition delays the fences of the others by this.
+const INSPECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Makes the cluster of `client` refuse all transactions, or ends that unless the fence is claimed. If every
-/// partition is then fenced, returns a timestamp that no commit exceeds.
+/// partition is then fenced, returns a timestamp that no commit exceeds. A standby is not fenced in any partition.
 pub async fn set_fenced(
     client: &Client,
     is_fenced: bool,
 ) -> Result<Option<CommitTimestamp>, StandbyError> {
     let request = &StandbyRequest::SetFenced(is_fenced);
+    // A fence would replace the role that holds the cut of an interrupted promotion.
+    if is_fenced && has_standby_partition(client).await? {
+        return Ok(None);
+    }
     if !is_fenced {
         // A promotion may have claimed only the partitions that it could reach.
         if let Some(successor) = ClusterRoles::fetch_roles(client).await?.find_successor() {
@@ -37,6 +48,24 @@ pub async fn set_fenced(
     };
     let partitions = (0..client.get_partition_count().await?).map(PartitionId);
     Ok(collect_reports(partitions.map(change_partition).collect()).await?.find_fence())
+}
+
+/// Needs an answer from every partition only if another one is a standby, or has not completed its promotion.
+async fn has_standby_partition(client: &Client) -> Result<bool, StandbyError> {
+    let inspections = (0..client.get_partition_count().await?).map(|partition| {
+        let inspection = call_partition(client, PartitionId(partition), &StandbyRequest::Inspect);
+        run_with_timeout(client, INSPECTION_TIMEOUT, inspection)
+    });
+    let is_incomplete = |report: RoleReport| match report.role {
+        Role::Standby(_) => true,
+        Role::Promoted(promotion) => !promotion.is_complete,
+        Role::Serving | Role::Fenced(_) => false,
+    };
+    if !join_all(inspections).await.into_iter().flatten().flatten().any(is_incomplete) {
+        return Ok(false);
+    }
+    let roles = ClusterRoles::fetch_roles(client).await?;
+    Ok(roles.iterate_roles().any(|role| role.get_standby().is_some()))
 }
 
 /// Returns whether the partition of `report` accepts [`StandbyRequest::ClaimFence`].

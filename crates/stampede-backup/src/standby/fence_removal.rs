@@ -5,12 +5,13 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use stampede_client::{Client, Target};
+use stampede_protocol::cluster_version::{ClusterVersion, ServerVersions};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::recovery::RestoreMetadata;
-use stampede_protocol::standby::{Opening, OpeningCause, Role, StandbyRequest};
+use stampede_protocol::standby::{Opening, Role, StandbyRequest};
 
 use super::fence::{claim_fence, supports_claims};
-use super::source_check::fetch_source_clusters;
+use super::source_check::fetch_partition_sources;
 use super::{ClusterRoles, StandbyError, collect_reports, complete_request, set_fenced};
 use crate::cluster::{
     fetch_client_generation, finish_new_lineage, inspect_replica, skip_lost_generations,
@@ -18,26 +19,29 @@ use crate::cluster::{
 use crate::versions::{DATA_LOSS_INTERVAL, RestoreSource, fetch_median_time};
 
 /// Reopens the cluster of `client`, whether its fence is claimed, unclaimed or absent. The caller states that a
-/// successor may have committed, and is destroyed. A repetition completes an interrupted call.
+/// successor may have committed, and is destroyed. No record shows whether it has committed since an earlier call, so
+/// a repetition opens all partitions again.
 pub async fn remove_claimed_fence(client: &Client) -> Result<(), StandbyError> {
-    let mut roles = ClusterRoles::fetch_roles(client).await?;
-    let is_fenced = roles.iterate_roles().any(|role| matches!(role, Role::Fenced(_)));
-    let is_reopened =
-        roles.0.iter().any(|report| report.incomplete_opening == Some(OpeningCause::Restore));
-    // A source that an unplanned promotion has not reached has no fence.
-    if is_fenced || !is_reopened {
-        roles = reopen_partitions(client, &roles).await?;
+    let roles = ClusterRoles::fetch_roles(client).await?;
+    if !roles.0.iter().all(supports_claims) {
+        check_server_releases(client).await?;
     }
+    reopen_partitions(client, &roles).await?;
     let partitions = Vec::from_iter((0..roles.0.len() as u16).map(PartitionId));
     finish_new_lineage(client, &partitions, Duration::ZERO).await?;
     Ok(())
 }
 
+/// Fails if a running server cannot decode [`StandbyRequest::RemoveFence`], and so would keep its partitions fenced.
+async fn check_server_releases(client: &Client) -> Result<(), StandbyError> {
+    let is_supported = |versions: ServerVersions| versions.supported.max >= ClusterVersion::SECOND;
+    (client.get_upgrade_status().await?.servers.iter())
+        .find(|server| !server.is_down && !server.versions.is_some_and(is_supported))
+        .map_or(Ok(()), |server| Err(StandbyError::ServerNotUpgraded(server.id)))
+}
+
 /// A successor may have committed in every partition, so this also opens those that have missed the fence.
-async fn reopen_partitions(
-    client: &Client,
-    roles: &ClusterRoles,
-) -> Result<ClusterRoles, StandbyError> {
+async fn reopen_partitions(client: &Client, roles: &ClusterRoles) -> Result<(), StandbyError> {
     let (cluster, partitions) = (client.get_cluster_id().await?, 0..roles.0.len() as u16);
     let fence = set_fenced(client, true).await?.ok_or(StandbyError::SourceIsStandby)?;
     // After an interruption, the claims keep a plain unfence from opening the remaining partitions.
@@ -48,12 +52,12 @@ async fn reopen_partitions(
     }
     let generation = fetch_client_generation(client, Target::AnyServer).await?;
     let client_generation = skip_lost_generations(client, generation).await?;
-    let source_clusters = &fetch_source_clusters(client).await?;
     let fence_time = Duration::from_micros(fence.to_unix_us());
     let unix_time = fetch_median_time(client, fence_time).await?;
     // As after a restore, every later command gets a higher era of feed positions (R38).
     client.get_runtime().start_timer(DATA_LOSS_INTERVAL).await;
     let open_partition = |partition| async move {
+        let source_clusters = fetch_partition_sources(client, partition).await?;
         let status = inspect_replica(client, Target::Primary(partition)).await?;
         let version_clock_offset = status.version_clock_offset.unwrap_or_default();
         // The successor has continued the log at about the fence of this partition, which may be much older.
@@ -65,14 +69,13 @@ async fn reopen_partitions(
             cluster,
             last_index: status.last.index + 1,
             unix_time: fence_time,
-            metadata: RestoreMetadata { version_clock_offset, ..RestoreMetadata::default() },
+            metadata: RestoreMetadata { source_clusters, version_clock_offset, unix_ms: 0 },
         };
         let rng = &mut SmallRng::seed_from_u64(client.get_runtime().draw_random());
-        let (first_index, mut metadata) = source.plan_continuation(unix_time, rng);
-        metadata.source_clusters = source_clusters.clone();
+        let (first_index, metadata) = source.plan_continuation(unix_time, rng);
         let opening = Opening { first_index, metadata, is_lossless: false, client_generation };
         let request = StandbyRequest::RemoveFence { max_timestamp: fence, opening };
         complete_request(client, partition, &request).await
     };
-    collect_reports(partitions.map(PartitionId).map(open_partition).collect()).await
+    collect_reports(partitions.map(PartitionId).map(open_partition).collect()).await.map(drop)
 }

@@ -56,8 +56,20 @@ pub async fn fetch_source_name(client: &Client) -> Result<Option<ClusterName>, S
     Ok(source.map(|source| source.get_name()))
 }
 
-pub(super) async fn fetch_source_clusters(client: &Client) -> Result<Vec<ClusterId>, StandbyError> {
-    let target = Target::Primary(ADDRESS_PARTITION);
+/// Returns the other clusters that the one of `client` descends from, the oldest first.
+async fn fetch_source_clusters(client: &Client) -> Result<Vec<ClusterId>, StandbyError> {
+    let own_id = client.get_cluster_id().await?;
+    let mut clusters = fetch_partition_sources(client, ADDRESS_PARTITION).await?;
+    clusters.retain(|&cluster| cluster != own_id);
+    Ok(clusters)
+}
+
+/// Returns the record of `partition` that lists the clusters whose logs it continues.
+pub(super) async fn fetch_partition_sources(
+    client: &Client,
+    partition: PartitionId,
+) -> Result<Vec<ClusterId>, StandbyError> {
+    let target = Target::Primary(partition);
     match client.call(target, &RequestBody::GetSourceClusters).await?.decode() {
         ResponseBody::Transaction(TransactionResponse::Committed { results }) => {
             Ok(decode(results).unwrap_or_default())

@@ -2,10 +2,10 @@
 
 use rand::Rng;
 use stampede_backup::standby::{
-    ClusterRoles, SourceState, check_source_for_retirement, remove_claimed_fence,
+    ClusterRoles, SourceState, check_source_for_retirement, fetch_source_name, remove_claimed_fence,
 };
 use stampede_client::Target;
-use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_protocol::cluster_version::{ClusterVersion, VersionRange};
 use stampede_protocol::frame::encode;
 use stampede_protocol::standby::PassiveRole;
 use stampede_sim::operator::{
@@ -194,6 +194,112 @@ fn forced_unfence_of_a_source_without_a_fence_acts_like_a_restore() {
     let mut pair = create_pair_with_feed();
     pair.promote_standby();
     assert_unfence_reveals_loss(pair, run_forced_unfence);
+}
+
+impl ClusterPair {
+    /// Runs `command` on the source, and then the standby for the same duration.
+    fn run_source_command(&mut self, command: impl FnOnce(&mut Simulation)) {
+        let start_time = self.source.get_time();
+        command(&mut self.source);
+        self.standby.run_for(self.source.get_time() - start_time);
+    }
+}
+
+#[test]
+fn forced_unfence_acts_like_a_restore_although_an_earlier_one_missed_its_last_step() {
+    let mut pair = ClusterPair::new();
+    pair.kill_process();
+    pair.run_source_command(|source| {
+        let drop_count = intercept(source, Verdict::Drop, |message| {
+            matches!(get_standby_request(message), Some(StandbyRequest::Complete))
+        });
+        start_forced_unfence(source);
+        assert!(source.run_until(LIVENESS_TIMEOUT, |_| drop_count.get() > 0));
+        source.restart_client(FENCE_CLIENT_INDEX, 0);
+        source.run_for(to_millis(100));
+        source.clear_filter();
+        create_feed(source, FEED_NAME, &[TABLE], 1 << 20);
+    });
+    pair.start_process();
+    pair.run_for(1000);
+    pair.replicate_transfer();
+    pair.promote_standby();
+    assert_unfence_reveals_loss(pair, run_forced_unfence);
+}
+
+#[test]
+fn promotion_of_an_older_standby_continues_above_repeated_forced_unfences() {
+    let mut pair = ClusterPair::new();
+    pair.replicate_transfer();
+    pair.kill_process();
+    for _ in 0..3 {
+        pair.run_source_command(run_forced_unfence);
+    }
+    pair.commit_transfer();
+    pair.promote_standby();
+    pair.standby.restart_client(1, 0);
+    let key = create_uuid_key(&mut pair.standby);
+    assert_eq!(execute_deposit(&mut pair.standby, &key), Ok(false));
+    let versions =
+        [&pair.source, &pair.standby].map(|cluster| collect_rows(cluster).last().unwrap().0);
+    assert!(versions[1] > versions[0], "{versions:?}");
+    let ticket = (pair.source)
+        .start_client_call(FENCE_CLIENT_INDEX, async |client| fetch_source_name(&client).await);
+    assert_eq!(pair.source.wait_for_client_call(ticket).unwrap(), None);
+}
+
+#[test]
+fn forced_unfence_changes_nothing_while_a_server_lacks_cluster_version_2() {
+    let mut options = Options::new(1, 4);
+    options.settings.supported_versions.max = ClusterVersion::FIRST;
+    let mut simulation = create_cluster(options);
+    for server in simulation.list_servers() {
+        let ticket = start_forced_unfence(&mut simulation);
+        let result = simulation.wait_for_client_call(ticket);
+        assert!(result.is_err_and(|error| error.to_string().contains("upgrade")), "{server}");
+        assert_eq!(count_serving_partitions(&mut simulation), simulation.list_partitions().len());
+        simulation.install_release(server, VersionRange::SUPPORTED);
+        simulation.stop_server(server);
+        simulation.start_server(server);
+        simulation.wait_until_healthy();
+    }
+    run_forced_unfence(&mut simulation);
+}
+
+#[test]
+fn fence_leaves_an_interrupted_promotion_repeatable() {
+    let mut pair = ClusterPair::new();
+    pair.replicate_transfer();
+    pair.kill_process();
+    let standby = &mut pair.standby;
+    let drop_count = intercept(standby, Verdict::Drop, |message| {
+        message.partition == PARTICIPANT
+            && matches!(get_standby_request(message), Some(StandbyRequest::Open(_)))
+    });
+    start_promotion(standby);
+    assert!(standby.run_until(LIVENESS_TIMEOUT, |_| drop_count.get() > 0));
+    standby.run_for(to_millis(500));
+    let serving_count = count_serving_partitions(standby);
+    assert!(serving_count > 0);
+    assert_eq!(change_fence(standby, true).unwrap(), None);
+    let ticket = start_forced_unfence(standby);
+    assert!(matches!(standby.wait_for_client_call(ticket), Err(StandbyError::SourceIsStandby)));
+    assert_eq!(count_serving_partitions(standby), serving_count);
+    standby.clear_filter();
+    pair.promote_standby();
+    assert_eq!(read_balances(&mut pair.standby), [1; 2]);
+}
+
+/// See `journal/lossless-switchover-expired-uuid-keys.md`.
+#[test]
+#[should_panic(expected = "Err(KeyExpired)")]
+fn unused_uuid_key_commits_after_a_lossless_switchover() {
+    let mut pair = ClusterPair::new();
+    pair.replicate_transfer();
+    let key = create_uuid_key(&mut pair.source);
+    assert!(pair.switch_over().unwrap().is_lossless);
+    pair.standby.restart_client(1, 0);
+    assert_eq!(execute_deposit(&mut pair.standby, &key), Ok(false));
 }
 
 #[test]

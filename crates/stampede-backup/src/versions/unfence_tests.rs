@@ -1,0 +1,108 @@
+//! The order of versions through forced unfences.
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use super::*;
+
+const CLUSTER: ClusterId = ClusterId(1);
+const START_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+/// The state of a partition of [`CLUSTER`], as a backup or a standby holds it.
+#[derive(Clone)]
+struct State {
+    last_index: LogIndex,
+    unix_time: Duration,
+    metadata: RestoreMetadata,
+}
+
+impl State {
+    fn new() -> Self {
+        Self { last_index: 50, unix_time: START_TIME, metadata: RestoreMetadata::default() }
+    }
+
+    fn continue_at(&self, unix_time: Duration, rng: &mut SmallRng) -> Self {
+        let source = RestoreSource {
+            cluster: CLUSTER,
+            last_index: self.last_index,
+            unix_time: self.unix_time,
+            metadata: self.metadata.clone(),
+        };
+        let (last_index, metadata) = source.plan_continuation(unix_time, rng);
+        Self { last_index, unix_time, metadata }
+    }
+
+    fn recover_at(&mut self, unix_time: Duration, rng: &mut SmallRng) {
+        let (lineage, voters, superseded_recoveries) = Default::default();
+        let quorum = ForcedQuorum::NewLineage { lineage, voters, superseded_recoveries };
+        let offset = Some(self.metadata.version_clock_offset).filter(|&offset| offset != 0);
+        self.last_index = choose_recovery_index(self.last_index, offset, &quorum, unix_time, rng);
+        self.unix_time = unix_time;
+    }
+}
+
+/// Each step continues the cluster, or starts a successor from any of its earlier states.
+#[test]
+fn versions_rise_through_any_sequence_of_forced_unfences_and_successors() {
+    for seed in 0..200 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut source = State::new();
+        if rng.random() {
+            source = source.continue_at(START_TIME - DATA_LOSS_INTERVAL, rng);
+            source.metadata.source_clusters = vec![ClusterId(2)];
+        }
+        let (mut now, mut max_index) = (START_TIME, source.last_index);
+        let (mut copies, mut has_successor) = (vec![source.clone()], false);
+        for step in 0..100 {
+            let action = rng.random_range(0..4);
+            let is_promotion = action == 0;
+            let can_recover = !has_successor && source.metadata.version_clock_offset != 0;
+            has_successor = action < 2;
+            let first_index = if has_successor {
+                let delay = if is_promotion { DATA_LOSS_INTERVAL } else { Duration::ZERO };
+                // A promotion can share the era of a command that has just ended.
+                now += delay;
+                copies.choose(rng).unwrap().continue_at(now - delay, rng).last_index
+            } else {
+                match action == 2 && can_recover {
+                    true => source.recover_at(now, rng),
+                    false => source = source.continue_at(now, rng),
+                }
+                source.last_index
+            };
+            assert!(first_index > max_index, "seed {seed}, step {step}");
+            let uptime_s = (1 << rng.random_range(0..20)) - 1;
+            max_index = first_index + rng.random_range(0..=uptime_s * 1_000_000);
+            now += DATA_LOSS_INTERVAL + Duration::from_secs(uptime_s);
+            if !has_successor {
+                (source.last_index, source.unix_time) = (max_index, now);
+                copies.push(source.clone());
+            }
+        }
+    }
+}
+
+#[test]
+fn continuation_of_a_reopened_log_skips_an_era_with_every_clock() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let source = State::new().continue_at(START_TIME, rng);
+    for offset_s in [-86_400_i64, -6, -4, 0, 4, 6, 86_400] {
+        let unix_time = Duration::from_secs(START_TIME.as_secs().wrapping_add_signed(offset_s));
+        let gap = source.continue_at(unix_time, rng).last_index - source.last_index;
+        let min_gap = if offset_s < -4 { RESTORE_SKIPPED_COUNT } else { MIN_DATA_LOSS_INDEX_GAP };
+        assert!(gap >= min_gap, "offset_s {offset_s}, gap {gap}");
+    }
+}
+
+/// See `journal/forced-unfence-hid-lost-commits.md`.
+#[test]
+#[should_panic(expected = "the restore is below the source")]
+fn restore_continues_above_a_later_lossy_recovery_and_forced_unfence() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let (backup, mut source) = (State::new(), State::new());
+    source.recover_at(START_TIME, rng);
+    source = source.continue_at(START_TIME + DATA_LOSS_INTERVAL, rng);
+    let successor = backup.continue_at(START_TIME + 2 * DATA_LOSS_INTERVAL, rng);
+    assert!(successor.last_index > source.last_index, "the restore is below the source");
+}
