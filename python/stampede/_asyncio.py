@@ -1,11 +1,12 @@
 """The asyncio interface."""
 
 import asyncio
+import contextlib
 import inspect
 import itertools
 import weakref
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from typing import Any, Literal, Self, TypeVar, Unpack, cast, overload
 
 from stampede import _native
@@ -127,12 +128,30 @@ async def _run_request(request: "_native.Request[T]", *, can_write: bool = False
         dispatcher.running_writes.remove_request(request_id)
 
 
+@contextlib.contextmanager
+def _propagate_cancellation() -> Iterator[None]:
+    """Raise `CancelledError` if the current task is cancelled in the block, however that ends."""
+    task = cast("asyncio.Task[object]", asyncio.current_task())
+    cancellation_count = task.cancelling()
+    try:
+        yield
+    except Exception as error:
+        if task.cancelling() > cancellation_count:
+            raise asyncio.CancelledError from error
+        raise
+    if task.cancelling() > cancellation_count:
+        raise asyncio.CancelledError
+
+
 async def _wait_for_logic(logic_result: Awaitable[T], timeout_s: float) -> T:
     """Cancel the function of an attempt if it is still waiting after `timeout_s`."""
     timeout = asyncio.timeout(timeout_s)
     try:
-        async with timeout:
-            return await logic_result
+        with _propagate_cancellation():
+            async with timeout:
+                # Before Python 3.13, a `TaskGroup` whose child fails leaves `cancelling()` of its
+                # task raised. So the function needs a task of its own.
+                return await asyncio.ensure_future(logic_result)
     except TimeoutError as error:
         if not timeout.expired():
             raise
@@ -315,7 +334,8 @@ class AsyncClient(BaseClient):
     ) -> T | None:
         """Run `logic` as an interactive transaction: see `Client.transact`.
 
-        If `logic` is still waiting after the timeout, it is cancelled.
+        `logic` runs in a task of its own, which is cancelled if it still waits after the timeout.
+        A cancelled call does not commit, even if `logic` suppresses the `CancelledError`.
         """
         start = self._client.begin(_native.Options(idempotency_key, timeout, until_settled))
         handle = start if isinstance(start, _native.Handle) else await _run_request(start)

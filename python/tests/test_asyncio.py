@@ -1,6 +1,7 @@
 """The asyncio client against a real cluster."""
 
 import asyncio
+import contextlib
 import time
 
 import pytest
@@ -139,3 +140,52 @@ def test_write_is_not_overwritten_by_a_cancelled_task_that_waits_for_other_tasks
             return [await client.get(table, str(index)) for index in range(300)]
 
     assert asyncio.run(overwrite_drafts()) == 300 * [{"is_final": True}]
+
+
+@pytest.mark.parametrize("converts_cancellation", [False, True])
+def test_cancelled_call_ends_although_its_function_suppresses_the_cancellation(
+    cluster, table, converts_cancellation
+):
+    async def cancel_call():
+        is_waiting = asyncio.Event()
+
+        async def write_draft(transaction):
+            if not is_waiting.is_set():
+                await transaction.read(Transaction().get(table, "cart").get(table, "price"))
+                is_waiting.set()
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.Future()
+                await final_write
+                # The outdated read would make the function run again.
+                if converts_cancellation:
+                    await transaction.get(table, "other")
+                    raise ValueError
+            transaction.put(table, "cart", row={})
+
+        async with stampede.AsyncClient(cluster, timeout=30) as client:
+            task = asyncio.create_task(client.transact(write_draft))
+            await is_waiting.wait()
+            task.cancel()
+            final = Transaction().put(table, "cart", row={"is_final": True})
+            final_write = asyncio.create_task(client.execute(final))
+            await asyncio.wait([task])
+            return task.cancelled(), await client.get(table, "cart")
+
+    assert asyncio.run(cancel_call()) == (True, {"is_final": True})
+
+
+def test_failed_task_group_in_a_function_does_not_cancel_the_call(cluster, table):
+    async def raise_error():
+        raise ValueError
+
+    async def write_cart(transaction):
+        with pytest.raises(ExceptionGroup):
+            await await_in_task_group(raise_error())
+        transaction.put(table, "cart", row={})
+
+    async def run_call():
+        async with stampede.AsyncClient(cluster, timeout=30) as client:
+            await client.transact(write_cart)
+            return await client.get(table, "cart")
+
+    assert asyncio.run(run_call()) == {}
