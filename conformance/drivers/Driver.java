@@ -1,3 +1,4 @@
+import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.net.UnknownHostException;
 import java.net.http.HttpTimeoutException;
@@ -106,6 +107,7 @@ public final class Driver {
               Map.entry("put_object", Driver::putObject),
               Map.entry("use_small_executor", Driver::useSmallExecutor),
               Map.entry("exhaust_heap", Driver::exhaustHeap),
+              Map.entry("drop_cancelled_call", Driver::dropCancelledCall),
               Map.entry("outlast_timeout", Driver::outlastTimeout),
               Map.entry("pay_until_settled", Driver::payUntilSettled),
               Map.entry("run_checkouts", Driver::runCheckouts));
@@ -419,6 +421,26 @@ public final class Driver {
     printOutcome(client.transact(
         transaction -> DONE.thenComposeAsync(ignored -> bufferDebit(transaction), delayed),
         CallOptions.DEFAULT.withTimeout(Duration.ofMillis(200))));
+  }
+
+  private WeakReference<?> cancelWaitingCall() {
+    var start = new CompletableFuture<Void>();
+    var call = client.transact(transaction -> {
+      start.complete(null);
+      return new CompletableFuture<>();
+    }, CallOptions.DEFAULT.withUntilSettled(true));
+    start.join();
+    call.cancel(false);
+    return new WeakReference<>(call);
+  }
+
+  private void dropCancelledCall() {
+    var call = cancelWaitingCall();
+    for (int count = 0; count < 100 && !call.refersTo(null); count++) {
+      System.gc();
+      LockSupport.parkNanos(100_000_000);
+    }
+    System.out.println(call.refersTo(null) ? "collected" : "retained");
   }
 
   private void waitInFunction() {

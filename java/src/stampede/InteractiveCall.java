@@ -19,6 +19,8 @@ final class InteractiveCall<T> {
   private final RequestFuture<T> result = new RequestFuture<>(this::cancelCall);
   /** The id of the running request, and then of its attempt. */
   private long id;
+  /** The end of the last attempt. Its timer keeps this call reachable until it is complete. */
+  private CompletableFuture<Runnable> lastEnd;
 
   InteractiveCall(
       Session session,
@@ -36,6 +38,9 @@ final class InteractiveCall<T> {
 
   private synchronized void cancelCall() {
     session.releaseId(id);
+    if (lastEnd != null) {
+      lastEnd.complete(() -> { });
+    }
   }
 
   /** Sends {@code message}, after a function that ended with {@code value} or {@code error}. */
@@ -67,8 +72,13 @@ final class InteractiveCall<T> {
   }
 
   /** Returns a future that takes the first action that ends {@code attempt}, and runs it. */
-  private CompletableFuture<Runnable> createEnd(InteractiveTransaction attempt, long timeoutMs) {
+  private synchronized CompletableFuture<Runnable> createEnd(
+      InteractiveTransaction attempt, long timeoutMs) {
     var end = new CompletableFuture<Runnable>();
+    lastEnd = end;
+    if (result.isReleased()) {
+      cancelCall();
+    }
     end.thenAccept(Runnable::run).exceptionally(this::abandonCall);
     Runnable reportTimeout = () -> endAttempt(
         attempt, null, new RetryableException("timeout", "the call ended while its function ran"));
