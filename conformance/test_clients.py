@@ -386,6 +386,19 @@ def test_write_directly_after_a_cancellation_is_not_overwritten(run_scenario, cl
     assert [client.get(table, str(index)) for index in range(200)] == 200 * [{"quantity": 2}]
 
 
+@pytest.mark.parametrize("language", ["node", "go"])
+def test_cancellable_writes_of_one_row_take_linear_memory(run_scenario, client, table):
+    write_count = 10_000
+    [allocated_bytes] = run_scenario("update_hot_row", write_count)
+    assert int(allocated_bytes) < 10_000 * write_count
+    assert client.get(table, "stock") == {"sold": write_count, "is_updated": True}
+
+
+@pytest.mark.parametrize("language", ["java"])
+def test_cancelled_call_whose_function_waits_is_collected(run_scenario):
+    assert run_scenario("drop_cancelled_call") == ["collected"]
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_interrupted_command_prints_its_key(cluster, client, table, signal_number):
     command = [BINARY, "put", table, "account", "{}", "--json", "--timeout-ms=60000"]

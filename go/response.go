@@ -13,8 +13,8 @@ import (
 // response has the members of all responses of the native library.
 type response struct {
 	requestID uint64
-	// ConflictingIDs is not nil if the request waits for "start".
-	ConflictingIDs []uint64 `json:"conflicting_ids"`
+	// HasConflict is not nil if the request waits for "start".
+	HasConflict *bool `json:"has_conflict"`
 
 	Failure *jsonFailure
 	Commit  *struct {

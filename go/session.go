@@ -35,8 +35,7 @@ type session struct {
 	lastID           atomic.Uint64
 	channelsMutex    sync.Mutex
 	responseChannels map[uint64]chan []byte
-	// contexts has the keys of responseChannels.
-	contexts map[uint64]context.Context
+	runningWrites    runningWrites
 }
 
 func takeBuffer(buffer C.stampede_buffer) []byte {
@@ -54,7 +53,7 @@ func openSession(options []byte) (*session, error) {
 		_, err := parseResponse(takeBuffer(failure), nil)
 		return nil, err
 	}
-	s := &session{native: native, responseChannels: map[uint64]chan []byte{}, contexts: map[uint64]context.Context{}}
+	s := &session{native: native, responseChannels: map[uint64]chan []byte{}}
 	go s.dispatchResponses()
 	return s, nil
 }
@@ -82,15 +81,7 @@ func (s *session) takeChannel(id uint64) chan []byte {
 	defer s.channelsMutex.Unlock()
 	channel := s.responseChannels[id]
 	delete(s.responseChannels, id)
-	delete(s.contexts, id)
 	return channel
-}
-
-// getContext returns nil if the request id has ended.
-func (s *session) getContext(id uint64) context.Context {
-	s.channelsMutex.Lock()
-	defer s.channelsMutex.Unlock()
-	return s.contexts[id]
 }
 
 // submitMessage returns the response if it is known at once, and else nil.
@@ -108,16 +99,19 @@ func (s *session) sendRequest(ctx context.Context, request *encoder) (*response,
 	}
 	id, channel := s.lastID.Add(1), make(chan []byte, 1)
 	s.channelsMutex.Lock()
-	s.responseChannels[id], s.contexts[id] = channel, ctx
+	s.responseChannels[id] = channel
 	s.channelsMutex.Unlock()
-	text := s.submitMessage(id, request.finishMessage())
+	text, getContextError := s.submitMessage(id, request.finishMessage()), ctx.Err
 	if text != nil {
 		result, err := parseResponse(text, ctx.Err())
-		if err != nil || result.ConflictingIDs == nil {
+		if err != nil || result.HasConflict == nil {
 			s.takeChannel(id)
 			return result, err
 		}
-		s.startWrite(id, result.ConflictingIDs)
+		write := s.runningWrites.addWrite(ctx, id)
+		defer s.runningWrites.removeWrite(write)
+		getContextError = write.contexts.getError
+		s.startWrite(write, *result.HasConflict)
 	}
 	select {
 	case text = <-channel:
@@ -125,22 +119,23 @@ func (s *session) sendRequest(ctx context.Context, request *encoder) (*response,
 		s.cancelRequest(id)
 		text = <-channel
 	}
-	result, err := parseResponse(text, ctx.Err())
+	result, err := parseResponse(text, getContextError())
 	if err == nil {
 		result.requestID = id
 	}
 	return result, err
 }
 
-// startWrite sends the write id after the cancellations that precede it, whose goroutines may not have woken yet.
-// Its own context is tested too, because that may have ended before a later write could find id.
-func (s *session) startWrite(id uint64, conflictingIDs []uint64) {
-	for _, requestID := range append(conflictingIDs, id) {
-		if ctx := s.getContext(requestID); ctx != nil && ctx.Err() != nil {
-			s.cancelRequest(requestID)
-		}
+// startWrite sends write after the cancellations that precede it, whose goroutines may not have woken yet.
+// Its own context is tested too, because that may have ended before a later write could find it.
+func (s *session) startWrite(write *runningWrite, hasConflict bool) {
+	if hasConflict {
+		s.runningWrites.forwardCancellations(s.cancelRequest)
 	}
-	s.submitMessage(0, startChildMessage("start", id).finishMessage())
+	if write.contexts.getError() != nil {
+		s.cancelRequest(write.id)
+	}
+	s.submitMessage(0, startChildMessage("start", write.id).finishMessage())
 }
 
 // cancelRequest makes the request id, or the call of its attempt, end as at its timeout.

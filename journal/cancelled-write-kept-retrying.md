@@ -31,8 +31,8 @@ In a busy loop the later write could end within those iterations, and the cancel
 after its start, even if it has ended. That costs one callback in each such iteration (`test_write_that_starts_after_its_nested_cancellation_overwrites_no_ended_write`).
 
 **Go and Node.** A model tester of the clients saw 1 to 4% of the writes that follow a cancellation overwritten. A goroutine forwards the end of its context only when it wakes, and Node runs the application's earlier
-abort listeners first. Neither offers an earlier hook. So the library lists the cancellable running writes that conflict with a new one, and the package tests their contexts or signals before it starts that.
-A Go write also tests its own context once it is listed, because that may have ended just before. This costs a write with a context or a signal one more message to the library, and each write one test for each running write that conflicts with it.
+abort listeners first. Neither offers an earlier hook. So the library says whether a new write conflicts with a cancellable running one, and the package [forwards the earlier cancellations](cancellable-writes-took-quadratic-time.md) before it starts that.
+A Go write also tests its own context once it is listed, because that may have ended just before. This costs a write with a context or a signal one more message to the library.
 
 Node 20 aborts a signal of `AbortSignal.any` only after the listeners of its source, so a model tester still saw 3% overwritten. A write with conflicts therefore starts from a microtask, after all listeners.
 

@@ -250,7 +250,9 @@ const scenarios: Record<string, () => Promise<void>> = {
       const controller = new AbortController();
       const { signal } = controller;
       let finalWrite: Promise<unknown> | undefined;
-      signal.addEventListener("abort", () => {
+      const abortEvent = once(signal, "abort");
+      signal.addEventListener("abort", (event) => {
+        if (index % 4 === 0) event.stopImmediatePropagation();
         const cart = new Transaction().put(table, `${index}`, { row: { quantity: 2 } });
         finalWrite = client.execute(cart);
         // The client's own listener runs after this one.
@@ -267,10 +269,20 @@ const scenarios: Record<string, () => Promise<void>> = {
         argument === "one_shot"
           ? client.execute(addDraft(new Transaction()), options)
           : client.transact(addDraft, options),
-        once(signal, "abort"),
+        abortEvent,
       ]);
       await finalWrite;
     }
+  },
+
+  async update_hot_row() {
+    const changes = { add: { sold: 1 }, set: { is_updated: true } };
+    const updates = Array.from({ length: Number(argument) }, () => {
+      const { signal } = new AbortController();
+      return client.execute(new Transaction().update(table, "stock", changes), { signal });
+    });
+    console.log(process.memoryUsage().heapUsed);
+    await Promise.all(updates);
   },
 
   async cancel_function() {

@@ -20,8 +20,8 @@ const native: {
 
 export const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
-function parseResponse(text: string): { conflicting_ids?: number[] } {
-  const response: { failure?: JsonFailure; conflicting_ids?: number[] } = JSON.parse(text);
+function parseResponse(text: string): { has_conflict?: boolean } {
+  const response: { failure?: JsonFailure; has_conflict?: boolean } = JSON.parse(text);
   if (response.failure) throw decodeFailure(response.failure);
   return response;
 }
@@ -35,7 +35,6 @@ export interface Header {
 export class Session {
   readonly #native: NativeSession;
   readonly #resolvers = new Map<number, (response: string) => void>();
-  readonly #signalsById = new Map<number, AbortSignal>();
   /** Keeps the event loop alive while requests run. */
   #timer?: NodeJS.Timeout;
   #lastId = 0;
@@ -82,23 +81,21 @@ export class Session {
       const headerJson = JSON.stringify(signal ? { ...header, is_cancellable: true } : header);
       const immediateText = this.#native.submitRequest(id, `${headerJson}\n${body}`);
       const immediate = immediateText === null ? undefined : parseResponse(immediateText);
-      if (immediate && !immediate.conflicting_ids) return immediate as T;
+      if (immediate && immediate.has_conflict === undefined) return immediate as T;
       if (this.#resolvers.size === 0) {
         this.#timer = setInterval(() => undefined, MAX_TIMER_DELAY_MS);
       }
-      if (signal) this.#signalsById.set(id, signal);
       if (signal?.aborted) this.cancelRequest(id);
-      const conflictingIds = immediate?.conflicting_ids;
-      // Node 20 aborts a signal of `AbortSignal.any` only after the listeners of its source have run.
-      if (conflictingIds?.length) queueMicrotask(() => this.#startWrite(id, conflictingIds));
-      else if (conflictingIds) this.#startWrite(id, conflictingIds);
+      // An abort listener may have started this write. Those of this session run before the next microtask,
+      // also for a signal of `AbortSignal.any`.
+      if (immediate?.has_conflict) queueMicrotask(() => this.#startWrite(id));
+      else if (immediate) this.#startWrite(id);
       return parseResponse(await new Promise((resolve) => this.#resolvers.set(id, resolve))) as T;
     } catch (error) {
       if (signal?.aborted) (error as Error).cause = signal.reason;
       throw error;
     } finally {
       removeListener?.();
-      this.#signalsById.delete(id);
     }
   }
 
@@ -116,11 +113,7 @@ export class Session {
     this.#native.close();
   }
 
-  /** Sends the write `id`, which an abort listener may have started before that of this session has run. */
-  #startWrite(id: number, conflictingIds: number[]): void {
-    for (const conflictingId of conflictingIds) {
-      if (this.#signalsById.get(conflictingId)?.aborted) this.cancelRequest(conflictingId);
-    }
+  #startWrite(id: number): void {
     this.#native.submitRequest(0, `{"method":"start","parent_id":${id}}`);
   }
 

@@ -1,5 +1,7 @@
 /** Listens to abort signals. */
 
+import events from "node:events";
+
 const listenersBySignal = new WeakMap<AbortSignal, Set<() => void>>();
 
 /**
@@ -9,7 +11,8 @@ const listenersBySignal = new WeakMap<AbortSignal, Set<() => void>>();
 export function addAbortListener(signal: AbortSignal, listener: () => void): () => void {
   const listeners = listenersBySignal.get(signal) ?? new Set();
   if (!listenersBySignal.has(signal)) {
-    signal.addEventListener("abort", () => listeners.forEach((item) => item()), { once: true });
+    // This listener runs even if an earlier one calls `stopImmediatePropagation`.
+    events.addAbortListener(signal, () => listeners.forEach((item) => item()));
     listenersBySignal.set(signal, listeners);
   }
   listeners.add(listener);

@@ -45,6 +45,7 @@ func main() {
 		"ignore_invalid_write": ignoreInvalidWrite,
 		"cancel_write":         cancelWrite,
 		"overwrite_drafts":     overwriteDrafts,
+		"update_hot_row":       updateHotRow,
 		"cancel_function":      cancelFunction,
 		"read_stale_reference": readStaleReference,
 		"read_under_lock":      readUnderLock,
@@ -330,7 +331,11 @@ func overwriteDrafts() {
 		key := strconv.Itoa(index)
 		draft := []stampede.Operation{stampede.Put{Table: table, Key: "draft-" + key}, stampede.Put{Table: table, Key: key}}
 		parent, cancel := context.WithCancel(ctx)
-		callContext := delayedContext{parent, make(chan struct{})}
+		delayed := delayedContext{parent, make(chan struct{})}
+		// A child ends only after its parent.
+		child, cancelChild := context.WithTimeout(delayed, time.Hour)
+		grandchild, cancelGrandchild := context.WithCancel(struct{ context.Context }{child})
+		callContext := []context.Context{delayed, child, grandchild}[index%3]
 		runTasks(2, func(task int) {
 			if task == 0 && argument == "one_shot" {
 				_, _ = client.Execute(callContext, nil, draft...)
@@ -344,11 +349,25 @@ func overwriteDrafts() {
 				}
 				cancel()
 				requireValue(client.Execute(ctx, nil, stampede.Put{Table: table, Key: key, Row: stampede.Row{"quantity": 2}}))
-				close(callContext.done)
+				close(delayed.done)
 			}
 		})
+		cancelGrandchild()
+		cancelChild()
 		cancel()
 	}
+}
+
+func updateHotRow() {
+	runTasks(requireValue(strconv.Atoi(argument)), func(index int) {
+		callContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		requireValue(client.Execute(callContext, nil, stampede.Update{
+			Table: table, Key: "stock", Add: map[string]int64{"sold": 1}, Set: stampede.Row{"is_updated": true}}))
+	})
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	fmt.Println(statistics.TotalAlloc)
 }
 
 func cancelFunction() {

@@ -23,8 +23,8 @@
 //!
 //! A package that learns of a cancellation only after the application's next write may have started sets
 //! `is_cancellable` on `execute` and `commit`. A write that has this flag, or that conflicts with a running one that
-//! has it, at once returns `{"conflicting_ids": [...]}`, which is not its response. The package sends `cancel` for each
-//! of those requests, and for this one, whose caller has cancelled it, and then `start`.
+//! has it, at once returns `{"has_conflict": BOOLEAN}`, which is not its response. The package sends `cancel` if the
+//! caller has cancelled this write, with a conflict also for every other cancelled write, and then `start`.
 
 mod cancellation;
 mod methods;

@@ -10,7 +10,6 @@ use stampede_client::{
 };
 use stampede_json::{FeedReadResponse, JsonResult, RowView, TableScanResponse};
 
-use crate::RequestId;
 use crate::request::JsonKey;
 
 const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
@@ -55,7 +54,7 @@ impl Formatter for IntegerFormat {
 pub(crate) enum Response {
     Empty,
     /// Not a result: the request waits for `start`.
-    ConflictingIds(Vec<RequestId>),
+    HasConflict(bool),
     Commit(Commit, Vec<OperationResult>),
     /// The number of a new attempt, the time within which it must commit, and how long to wait for its function.
     Attempt {
@@ -74,7 +73,7 @@ pub(crate) enum Response {
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 enum JsonResponse<'a> {
-    ConflictingIds(&'a [RequestId]),
+    HasConflict(bool),
     Commit {
         is_replay: bool,
         attempt_count: u32,
@@ -118,7 +117,7 @@ impl Response {
             Self::Results(results) => {
                 JsonResponse::Results(results.iter().map(Into::into).collect())
             }
-            Self::ConflictingIds(ids) => JsonResponse::ConflictingIds(ids),
+            Self::HasConflict(has_conflict) => JsonResponse::HasConflict(*has_conflict),
             Self::Key(key) => JsonResponse::Key(key.to_string()),
             Self::Status(status) => return encode_status(status, format),
             Self::Failure(failure) => JsonResponse::Failure(failure.into()),

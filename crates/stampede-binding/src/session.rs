@@ -30,32 +30,25 @@ pub(crate) struct RunningSession {
 }
 
 impl RunningSession {
-    /// Runs `request`. If it waits for `start`, returns the ids of the running writes that conflict with it.
-    fn spawn_request(
-        self: Arc<Self>,
-        id: RequestId,
-        request: PendingRequest,
-    ) -> Option<Vec<RequestId>> {
+    /// Runs `request`. If it waits for `start`, returns whether a running write conflicts with it.
+    fn spawn_request(self: Arc<Self>, id: RequestId, request: PendingRequest) -> Option<bool> {
         let PendingRequest { task: (canceller, future), row_writes, is_cancellable } = request;
-        // Another thread must be able to cancel each id that it finds.
         let mut running_writes = lock_mutex(&self.running_writes);
-        let mut conflicting_ids = Vec::from_iter(running_writes.iterate_conflicts(&row_writes));
+        let has_conflict = running_writes.iterate_conflicts(&row_writes).next().is_some();
         if is_cancellable {
             running_writes.add_request(id, &row_writes);
         }
-        let needs_start = is_cancellable && !row_writes.is_empty() || !conflicting_ids.is_empty();
+        drop(running_writes);
+        let needs_start = is_cancellable && !row_writes.is_empty() || has_conflict;
         let (start_guard, start) = needs_start.then(oneshot::channel).unzip();
         lock_mutex(&self.resources).insert(id, Resource::RunningRequest { canceller, start_guard });
-        drop(running_writes);
         self.runtime.clone().spawn(async move {
             if let Some(start) = start {
                 _ = start.await;
             }
             self.finish_request(id, future.await);
         });
-        conflicting_ids.sort_unstable();
-        conflicting_ids.dedup();
-        needs_start.then_some(conflicting_ids)
+        needs_start.then_some(has_conflict)
     }
 
     fn finish_request(self: Arc<Self>, id: RequestId, outcome: Outcome) {
@@ -116,14 +109,14 @@ impl Session {
     }
 
     /// Starts the request `message`. Returns its response if that is known at once, and else delivers it later.
-    /// A write that waits for `start` returns its `conflicting_ids` too.
+    /// A write that waits for `start` returns `has_conflict` too.
     pub fn submit_request(&self, id: RequestId, message: &[u8]) -> Option<Vec<u8>> {
         let Some(running) = self.running.upgrade() else {
             return Some(Self::create_closed_response());
         };
         let format = running.format;
         let response = match start_request(&running.client, &running.resources, message) {
-            Ok(Some(request)) => Response::ConflictingIds(running.spawn_request(id, request)?),
+            Ok(Some(request)) => Response::HasConflict(running.spawn_request(id, request)?),
             Ok(None) => Response::Empty,
             Err(failure) => Response::Failure(failure),
         };
@@ -206,7 +199,7 @@ mod tests {
     }
 
     #[test]
-    fn write_lists_only_the_cancellable_writes_that_could_overwrite_it() {
+    fn write_conflicts_only_with_the_cancellable_writes_that_could_overwrite_it() {
         let queued = open_session();
         let submit_write = |id, is_cancellable, operation: &str| {
             let header = format!(
@@ -214,18 +207,20 @@ mod tests {
             );
             let message = format!("{header}\n{{\"operations\":[{operation}]}}");
             let response = queued.session.submit_request(id, message.as_bytes())?;
-            Some(serde_json::from_slice::<Value>(&response).unwrap()["conflicting_ids"].to_string())
+            Some(serde_json::from_slice::<Value>(&response).unwrap()["has_conflict"] == true)
         };
         let addition = r#"{"op":"update","table":"carts","key":"ada","add":{"count":1}}"#;
         assert_eq!(submit_write(1, false, DELETION), None);
-        assert_eq!(submit_write(2, true, addition).unwrap(), "[]");
-        assert_eq!(submit_write(3, true, addition).unwrap(), "[]");
+        assert_eq!(submit_write(2, true, addition), Some(false));
+        assert_eq!(submit_write(3, true, addition), Some(false));
         assert_eq!(submit_write(4, false, &DELETION.replace("ada", "bob")), None);
-        assert_eq!(submit_write(5, false, DELETION).unwrap(), "[2,3]");
-        send_request(&queued, 0, r#"{"method":"cancel","parent_id":2}"#);
-        send_request(&queued, 0, r#"{"method":"start","parent_id":2}"#);
-        queued.wait_for_responses();
-        assert_eq!(submit_write(6, false, DELETION).unwrap(), "[3]");
+        for id in [2, 3] {
+            assert_eq!(submit_write(3 + id, false, DELETION), Some(true));
+            send_request(&queued, 0, &format!(r#"{{"method":"cancel","parent_id":{id}}}"#));
+            send_request(&queued, 0, &format!(r#"{{"method":"start","parent_id":{id}}}"#));
+            queued.wait_for_responses();
+        }
+        assert_eq!(submit_write(7, false, DELETION), None);
     }
 
     #[test]
