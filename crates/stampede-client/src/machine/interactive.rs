@@ -536,7 +536,8 @@ impl InteractiveState {
 
     fn report_fetch_error(&mut self, error: Error) -> Step {
         let failure = self.create_failure(error);
-        if failure.is_retryable() {
+        // The token may be valid again by the end of the attempt, which would then close the key.
+        if failure.is_retryable() || failure.error.code == ErrorCode::Unauthenticated {
             self.fetch_failure = Some(failure.clone());
         }
         Step::Emit(InteractiveEvent::Read(Err(failure)))

@@ -214,6 +214,28 @@ fn reader_that_may_not_reserve_reads_its_rows_in_one_request() {
 }
 
 #[test]
+fn read_that_fails_with_unauthenticated_leaves_the_key_open() {
+    let mut harness = Harness::new();
+    let options = TransactionOptions::default().with_idempotency_key("checkout");
+    let mut read = Transaction::new();
+    read.get(("t", "k"));
+    harness.handshake_errors.extend([1, 2, 3].map(|server| (server, ErrorCode::Unauthenticated)));
+    harness.machine.read(InteractiveTransaction::new(options), &read, ());
+    let (transaction, event) = take_event(&mut harness);
+    let InteractiveEvent::Read(Err(failure)) = event else { panic!("{event:?}") };
+    assert_eq!(failure.error.code, ErrorCode::Unauthenticated);
+
+    // The servers accept the token again before the function has returned that error.
+    harness.handshake_errors.clear();
+    harness.run_for(Duration::from_secs(2));
+    harness.machine.abort(transaction, ());
+    let (_, event) = take_event(&mut harness);
+    let InteractiveEvent::Finished(Err(failure)) = event else { panic!("{event:?}") };
+    assert_eq!((failure.error.code, failure.is_key_closed), (ErrorCode::Unauthenticated, false));
+    assert!(harness.requests.is_empty(), "the abort was recorded under the key");
+}
+
+#[test]
 fn abort_under_a_key_that_committed_is_a_replay() {
     let mut harness = Harness::new();
     let options = TransactionOptions::default().with_idempotency_key("checkout");
