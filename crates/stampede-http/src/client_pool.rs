@@ -5,15 +5,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use stampede_client::{Client, ClientOptions, Error};
 use stampede_protocol::principal::Principal;
 
 /// Clients that are created at their first use. Those with even indexes write.
 pub(crate) struct ClientPool {
+    first_client: Client,
     options: ClientOptions,
     max_count: Arc<AtomicUsize>,
+    compute_max_count: Arc<dyn Fn(usize) -> usize + Send + Sync>,
     state: Mutex<PoolState>,
 }
 
@@ -26,28 +29,63 @@ struct PoolState {
 }
 
 impl ClientPool {
-    /// `first_client` has `options`, and is one of the `max_count` clients.
-    pub fn new(first_client: Client, options: ClientOptions, max_count: Arc<AtomicUsize>) -> Self {
-        let state = PoolState { clients: vec![Some(first_client)], indexes: Default::default() };
-        Self { options, max_count, state: Mutex::new(state) }
+    /// `first_client` has `options`, and is one of the `max_count` clients. `compute_max_count` returns that
+    /// number for a number of servers.
+    pub fn new(
+        first_client: Client,
+        options: ClientOptions,
+        max_count: Arc<AtomicUsize>,
+        compute_max_count: Arc<dyn Fn(usize) -> usize + Send + Sync>,
+    ) -> Self {
+        let clients = vec![Some(first_client.clone())];
+        let state = Mutex::new(PoolState { clients, indexes: Default::default() });
+        Self { first_client, options, max_count, compute_max_count, state }
     }
 
-    /// Returns the client for the writes of `principal`, or else for its reads. Drops the reading clients
-    /// beyond `max_count`.
+    fn lock_state(&self) -> MutexGuard<'_, PoolState> {
+        self.state.lock().expect("a panic aborts the process")
+    }
+
+    /// Must precede each write of `principal`. The choice is permanent, so the first call waits up to `timeout`
+    /// for the size of the cluster: after a start, `max_count` is too high until the peers have connected.
+    pub async fn assign_writing_client(
+        &self,
+        principal: Principal,
+        timeout: Option<Duration>,
+    ) -> Result<(), Error> {
+        if !self.lock_state().indexes[0].contains_key(&principal.name) {
+            let server_count = Box::pin(self.first_client.get_server_count(timeout)).await?;
+            self.assign_writer_index(principal, server_count);
+        }
+        Ok(())
+    }
+
+    fn assign_writer_index(&self, principal: Principal, server_count: usize) {
+        let max_count =
+            (self.compute_max_count)(server_count).min(self.max_count.load(Ordering::Relaxed));
+        let indexes = &mut self.lock_state().indexes[0];
+        let index = 2 * indexes.len() % max_count;
+        indexes.entry(principal.name.clone()).or_insert(index);
+    }
+
+    /// Returns the client for the writes of `principal` if it `can_write` and has one, or else that for its reads.
+    /// Drops the reading clients beyond `max_count`.
     pub fn get_client(&self, principal: Principal, can_write: bool) -> Result<Client, Error> {
-        let PoolState { clients, indexes } =
-            &mut *self.state.lock().expect("a panic aborts the process");
+        let PoolState { clients, indexes: [writer_indexes, reader_indexes] } =
+            &mut *self.lock_state();
         let max_count = self.max_count.load(Ordering::Relaxed);
         clients.iter_mut().skip(max_count | 1).step_by(2).for_each(|client| *client = None);
-        let kind_index = usize::from(!can_write);
-        let indexes = &mut indexes[kind_index];
-        let index = indexes.get(&principal.name).copied().unwrap_or_else(|| {
-            let index = 2 * indexes.len() + kind_index;
-            let index = if can_write { index % max_count } else { index };
-            indexes.insert(principal.name.clone(), index);
-            index
-        });
-        let index = if can_write { index } else { index % max_count };
+        let index = match writer_indexes.get(&principal.name) {
+            Some(&index) if can_write => index,
+            _ => {
+                let index = reader_indexes.get(&principal.name).copied().unwrap_or_else(|| {
+                    let index = 2 * reader_indexes.len() + 1;
+                    reader_indexes.insert(principal.name.clone(), index);
+                    index
+                });
+                index % max_count
+            }
+        };
         clients.resize(clients.len().max(index + 1), None);
         if let Some(client) = &clients[index] {
             return Ok(client.clone());
@@ -63,17 +101,46 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn reads_and_writes_of_each_principal_keep_their_own_client() {
+    /// Returns a pool whose server never answers, with 4 clients for 3 servers and 2 for 6.
+    fn create_pool() -> (ClientPool, std::net::TcpListener) {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let options = ClientOptions::new([listener.local_addr().unwrap().to_string()]);
-        let max_count = Arc::new(AtomicUsize::new(4));
-        let pool =
-            ClientPool::new(Client::new(options.clone()).unwrap(), options, Arc::clone(&max_count));
+        let (client, max_count) = (Client::new(options.clone()).unwrap(), Arc::new(4.into()));
+        (ClientPool::new(client, options, max_count, Arc::new(|count| 12 / count)), listener)
+    }
+
+    fn create_principal(name: &str, feed: &str) -> Principal {
+        let (name, feeds) = (name.to_owned(), [feed.to_owned()].into());
+        let definition = PrincipalDefinition { name, feeds, ..Default::default() };
+        Principal::intern_definition(definition).unwrap()
+    }
+
+    #[tokio::test]
+    async fn writer_gets_its_client_only_once_the_size_of_the_cluster_is_known() {
+        let (pool, _listener) = create_pool();
+        let principals = ["a", "b"].map(|name| create_principal(name, "first"));
+        for principal in principals {
+            let result = pool.assign_writing_client(principal, Some(Duration::from_millis(1)));
+            assert!(result.await.unwrap_err().code.is_retryable());
+            pool.get_client(principal, true).unwrap();
+        }
+        assert!(pool.lock_state().indexes[0].is_empty());
+        for principal in principals {
+            pool.assign_writer_index(principal, 6);
+            pool.assign_writing_client(principal, None).await.unwrap();
+        }
+        assert!(pool.lock_state().indexes[0].values().eq(&[0, 0]));
+    }
+
+    #[tokio::test]
+    async fn reads_and_writes_of_each_principal_keep_their_own_client() {
+        let (pool, _listener) = create_pool();
+        let max_count = &pool.max_count;
         let get_index = |name: &str, can_write, feed: &str| {
-            let (name, feeds) = (name.to_owned(), [feed.to_owned()].into());
-            let definition = PrincipalDefinition { name, feeds, ..Default::default() };
-            let principal = Principal::intern_definition(definition).unwrap();
+            let principal = create_principal(name, feed);
+            if can_write {
+                pool.assign_writer_index(principal, 3);
+            }
             // The pool creates only the client that it returns.
             pool.state.lock().unwrap().clients.fill(None);
             let [first, second] = [(); 2].map(|()| pool.get_client(principal, can_write).unwrap());

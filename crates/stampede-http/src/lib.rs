@@ -56,6 +56,8 @@ pub struct HttpOptions {
     pub max_connection_count: usize,
     /// The largest number of cluster clients of each loop: 1, or an even number. It falls as the cluster grows.
     pub max_client_count: Arc<AtomicUsize>,
+    /// Returns that number for a number of servers, which the routing table has before the peers connect.
+    pub compute_client_count: Arc<dyn Fn(usize) -> usize + Send + Sync>,
     /// The memory for large requests and responses.
     pub max_buffered_bytes: usize,
 }

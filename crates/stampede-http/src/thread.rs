@@ -96,6 +96,7 @@ impl ConnectionService {
                 client.clone(),
                 client_options,
                 Arc::clone(&options.max_client_count),
+                Arc::clone(&options.compute_client_count),
             ),
             client,
             policy: AccessPolicy::new(credentials.clone(), options.listener.local_addr()?.ip()),

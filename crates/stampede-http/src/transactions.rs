@@ -7,13 +7,14 @@ use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use stampede_client::{Commit, Error, ErrorCode, Status, Transaction, TransactionOptions};
-use stampede_json::{Outcome, StatusRequest, TransactionRequest, TransactionResponse, parse_json};
+use stampede_json::{
+    Outcome, StatusRequest, TransactionRequest, TransactionResponse, check_key_expiry, parse_json,
+};
 
 use crate::Gateway;
 use crate::access::Caller;
 use crate::body::JsonBody;
 use crate::budget::{Account, MAX_SMALL_BYTES, join_task, run_blocking};
-use crate::keys::check_key_expiry;
 use crate::response::{ApiError, create_charged_response, create_json_response};
 
 pub(crate) const TRANSACTIONS_PATH: &str = "/v1/transactions";
@@ -57,6 +58,10 @@ pub(crate) async fn execute_transaction(
     let is_large = charge.is_some();
     let execution = async move {
         let _charge = charge;
+        // A request after its deadline writes no row.
+        if options.idempotency_key.as_ref().is_some_and(|key| !key.has_refusal()) {
+            gateway.clients.assign_writing_client(principal, options.timeout).await?;
+        }
         let client = &gateway.clients.get_client(principal, transaction.can_write())?;
         let result = client.execute_since(&transaction, &options, started_at).await;
         if result.as_ref().is_err_and(|failure| failure.is_retryable()) {

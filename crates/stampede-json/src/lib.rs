@@ -6,6 +6,7 @@
 mod bytes;
 mod collections;
 mod feed;
+mod key_expiry;
 mod line;
 mod on_expire;
 mod operation;
@@ -25,6 +26,7 @@ pub use bytes::{JsonBytes, decode_cursor, encode_cursor};
 pub use feed::{
     FeedReadRequest, FeedReadResponse, FeedResumeRequest, FeedResumeResponse, JsonChange,
 };
+pub use key_expiry::check_key_expiry;
 pub use line::RowLine;
 pub use on_expire::{JsonExpiryUpdate, JsonOnExpire, OnExpireView};
 pub use operation::{JsonCondition, JsonOperation, OperationName};

@@ -77,6 +77,9 @@ impl HttpService {
             event_loops: event_loops.clone(),
             max_connection_count: budgets.max_http_connection_count,
             max_client_count: Arc::clone(&client_count),
+            compute_client_count: Arc::new(move |server_count| {
+                budgets.compute_gateway_client_count(server_count)
+            }),
             max_buffered_bytes: budgets.max_http_buffered_bytes,
         };
         let (stop_sender, stop_receiver) = oneshot::channel();

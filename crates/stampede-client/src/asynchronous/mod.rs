@@ -331,6 +331,15 @@ impl Client {
             .await
     }
 
+    /// Returns the number of servers in the routing table. Waits up to `timeout` if the client has none.
+    #[doc(hidden)]
+    pub async fn get_server_count(&self, timeout: Option<Duration>) -> Result<usize, Error> {
+        if self.get_known_partition_count().await? == 0 {
+            self.wait_until_ready(timeout).await?;
+        }
+        self.access_machine(|machine| machine.get_routing().servers.len()).await
+    }
+
     /// Fails the running and all later requests with `error`. A write that was sent keeps its id.
     #[doc(hidden)]
     pub fn reject_requests(&self, error: Error) {
