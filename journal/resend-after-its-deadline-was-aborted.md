@@ -10,3 +10,6 @@ A status query would have been shorter, but it closes the key, which a resend wi
 **Tests.** Both tests of deadlines and retentions in `http::delayed_requests`.
 
 **Cost.** A late write takes one or two reads.
+
+**The command line.** A model tester of the clients saw that `stampede transact` lacked the gateway's test of an expired key, and so reported `aborted` for a key that had committed. Both now call `check_key_expiry`
+(`copy_of_a_write_that_arrives_after_the_retention_overwrites_nothing`).

@@ -20,7 +20,7 @@ use clap::Args;
 use stampede_client::{
     Client, ErrorCode, Failure, IdempotencyKey, RowKey, Transaction, TransactionOptions,
 };
-use stampede_json::{Outcome, RowView, TransactionResponse};
+use stampede_json::{Outcome, RowView, TransactionResponse, check_key_expiry};
 use stampede_server::ShutdownSignals;
 
 use crate::cluster_arguments::ClusterArguments;
@@ -191,6 +191,9 @@ async fn execute_write(
             request.await
         }
     };
+    if commit.as_ref().is_err_and(Failure::is_retryable) {
+        check_key_expiry(client, options).await?;
+    }
     Ok(Outcome::decode(&commit?, transaction)?)
 }
 

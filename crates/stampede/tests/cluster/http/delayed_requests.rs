@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use stampede_client::IdempotencyKey;
 
 use super::{HttpClient, STATUS, TRANSACTIONS};
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, assert_command_fails, wait_until};
 
 fn create_put(key: &Value, count: u32) -> Value {
     json!({"idempotency_key": key, "key_retention_ms": 1000, "operations": [
@@ -43,6 +43,8 @@ async fn copy_of_a_write_that_arrives_after_the_retention_overwrites_nothing() {
     .await;
     let mut late_put = create_put(&uuid, 1);
     late_put["deadline_unix_ms"] = json!(1);
+    let arguments = ["transact", &late_put.to_string(), "--cluster", &cluster.get_addresses()[0]];
+    assert_command_fails(&arguments, "key_expired").await;
     assert_eq!(http.post(TRANSACTIONS, late_put).await.1["error"]["code"], "key_expired");
     assert_eq!(http.post(TRANSACTIONS, create_put(&generated_key, 1)).await.1["replayed"], true);
     for (key, expected) in [(uuid, "expired"), (generated_key, "committed")] {
