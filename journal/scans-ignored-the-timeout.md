@@ -10,6 +10,9 @@
 
 **A failed attempt.** Applying the default of 5 s too made `orders_commit_once_and_reach_feeds_and_scans_through_faults` fail: a scan's error is final, and programs that had survived an outage of 20 s no longer would. So the default stays 20 s.
 
+**A regression of this fix.** A model tester read a backlog over 6 Mbit/s with a timeout of 1 s. The pages grew until each fetch was cut off, and the feed stalled for good.
+A shortened timeout now ends no response that is arriving (`feed_backlog_arrives_over_a_link_on_which_a_page_outlasts_the_timeout`).
+
 **Test.** `scans_and_feed_calls_end_within_the_timeout_of_their_client`. The former code waited 20 s by its constant, as the tester's script showed.
 
 **Cost.** A program that sets a short timeout now gets a retryable error from a scan during a failover that outlasts it.

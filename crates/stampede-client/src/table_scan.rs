@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 
 use crate::handshake::create_transport_error;
 use crate::runtime::Runtime;
-use crate::{CallResponse, Client, Settings, Target};
+use crate::{CallResponse, Client, Settings};
 
 /// A page ends at this size or after this time, whichever comes first.
 const PAGE_BYTES: usize = 128 << 10;
@@ -377,17 +377,8 @@ impl Client {
         }
     }
 
-    /// Sends the idempotent request `body`. The inner result is the answer of the partition.
-    pub(crate) async fn call_partition_once(
-        &self,
-        partition: PartitionId,
-        body: &RequestBody<'_>,
-        timeout: Duration,
-    ) -> Result<Result<Vec<u8>, Error>, Error> {
-        self.decode_answer(self.call_with(Target::Primary(partition), body, Some(timeout)).await)
-    }
-
-    fn decode_answer(
+    /// The inner result is the answer of the partition to an idempotent request.
+    pub(crate) fn decode_answer(
         &self,
         result: Result<CallResponse, Error>,
     ) -> Result<Result<Vec<u8>, Error>, Error> {

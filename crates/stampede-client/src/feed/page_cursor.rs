@@ -174,12 +174,6 @@ impl PartitionRequest {
             Self::Poll { timeout, .. } | Self::Fetch { timeout, .. } => timeout,
         }
     }
-
-    /// Returns the timeout, of which only the time for the transfer of a large change may exceed `limit`.
-    pub fn limit_timeout(self, limit: Duration) -> Duration {
-        let timeout = self.get_timeout();
-        timeout.min(limit.saturating_add(timeout.saturating_sub(RESPONSE_TIMEOUT)))
-    }
 }
 
 impl PageCursor {

@@ -19,7 +19,7 @@ use super::page_cursor::{
     REVISITED_PARTITION_COUNT,
 };
 use super::{FeedPage, convert_read_error, decode_changes, decode_results};
-use crate::{Client, Segment};
+use crate::{Client, Segment, Target};
 
 /// A consumer that keeps up spreads each round over this time per partition of the cluster, within the
 /// two bounds. Changes accumulate meanwhile, so that one request and one log entry serve many.
@@ -249,8 +249,14 @@ impl<'a> PageReader<'a> {
             encode(&mut bytes, &advance);
             responses.push(async move {
                 let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
-                let timeout = request.limit_timeout(max_timeout);
-                let results = client.call_partition_once(partition, &body, timeout).await;
+                // The size of a page is adapted to the request's own timeout, so a shorter one lets it arrive.
+                let response = match request.get_timeout() {
+                    timeout if timeout <= max_timeout => {
+                        client.call_with(Target::Primary(partition), &body, Some(timeout)).await
+                    }
+                    _ => client.download_response(partition, &body, max_timeout).await,
+                };
+                let results = client.decode_answer(response);
                 PartitionResponse {
                     partition,
                     request,

@@ -257,3 +257,30 @@ fn scans_and_feed_calls_end_within_the_timeout_of_their_client() {
         assert!(simulation.wait_for_client_call(call).unwrap_err().code.is_retryable());
     }
 }
+
+#[test]
+fn feed_backlog_arrives_over_a_link_on_which_a_page_outlasts_the_timeout() {
+    let (mut options, row_count) = (Options::new(1, 3), 3000);
+    options.client_settings.set_timeout(Duration::from_millis(500));
+    let mut simulation = create_cluster(options);
+    stampede_sim::operator::create_feed(&mut simulation, "carts", &["carts"], 1 << 30);
+    let row = Row::new().with("note", &*"x".repeat(1000));
+    for index in 0..row_count {
+        let mut put = Transaction::new();
+        put.put(("carts", "ada", &*index.to_string()), &row);
+        simulation.execute(0, &put).unwrap();
+    }
+    for server in simulation.list_servers() {
+        simulation.throttle_link(server, Node::Client(1), 750_000);
+    }
+    let call = simulation.start_client_call(1, move |client| async move {
+        let (mut cursor, mut change_count) = (None, 0);
+        while change_count < row_count {
+            let page = client.read_feed_page("carts", Segment::ALL, cursor.as_deref()).await?;
+            change_count += page.changes.len();
+            cursor = Some(page.cursor);
+        }
+        Ok::<_, stampede_client::Error>(change_count)
+    });
+    assert_eq!(simulation.wait_for_client_call(call), Ok(row_count));
+}
