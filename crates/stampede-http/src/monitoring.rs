@@ -28,7 +28,7 @@ pub trait Monitor: Send + Sync {
     fn is_stopping(&self) -> bool;
     /// Succeeds if any one server of the cluster may be stopped.
     fn check_readiness(&self) -> MonitorFuture<'_, Result<(), String>>;
-    /// Like [`Self::check_readiness`], but after a lost quorum it does not wait for a missing server.
+    /// Like [`Self::check_readiness`], but after a forced recovery it does not wait for a missing server.
     fn check_startup(&self) -> MonitorFuture<'_, Result<(), String>>;
 }
 
@@ -76,7 +76,7 @@ pub(crate) async fn check_readiness(State(gateway): State<Arc<Gateway>>) -> impl
         (
             status = 200,
             body = String,
-            description = "The server is ready, or serves after a lost quorum beside a missing server",
+            description = "The server is ready, or serves after a forced recovery beside a missing server",
         ),
         (status = 503, body = String, description = "The reason why the start is incomplete"),
     ),

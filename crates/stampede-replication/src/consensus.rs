@@ -2,6 +2,7 @@
 
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition};
 use stampede_protocol::image::ImageEnd;
+use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, VoteRequest};
@@ -287,8 +288,10 @@ impl Consensus {
         if is_granted && !is_pre_vote {
             // The replica learns of the sync by receiving its own vote, on whichever worker it then is.
             self.timer.is_vote_unsynced = true;
-            if matches!(request.kind, ElectionKind::Restart(_)) {
-                context.record_mark(Mark::RestartVoteGranted);
+            // Only an operator can start a restart election without one of the members.
+            if matches!(&request.kind, ElectionKind::Restart(voters) if voters.len() < REPLICA_COUNT)
+            {
+                context.record_mark(Mark::ForcedVoteGranted);
             }
             if candidate.server != context.turn.member.server {
                 copy.records.send_after_sync(context.turn.member.server, &message, context);

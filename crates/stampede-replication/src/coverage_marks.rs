@@ -10,6 +10,7 @@ stampede_base::define_marks! {
     Failover = "failover",
     FollowerNeedsImage = "follower needs an image",
     ForcedElectionWon = "forced election won",
+    ForcedVoteGranted = "forced vote granted",
     HandoverAbandoned = "handover abandoned",
     ImageExceedsMemory = "image exceeds the memory limit",
     ImageExceedsDisk = "image exceeds the disk space",
@@ -28,7 +29,6 @@ stampede_base::define_marks! {
     ReplicaOfLowerLineageFenced = "replica of a lower lineage fenced",
     ReplicaRemoved = "replica removed",
     RestartElectionWon = "restart election won",
-    RestartVoteGranted = "restart vote granted",
     UncommittedWriteUndone = "uncommitted write undone",
     VoteOvertookHandover = "vote overtook the handover",
 }

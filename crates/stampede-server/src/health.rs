@@ -96,25 +96,33 @@ impl Monitor for ServerMonitor {
     }
 }
 
-/// A rolling restart never costs a partition its quorum. A server that has helped to restore one is therefore
-/// part of no rollout that should wait for a missing server.
+/// With `recover`, an operator has decided to continue without the missing servers.
 fn check_startup(state: &ServerState) -> Result<(), NotReady> {
-    let has_restored_quorum = (state.workers.iter())
-        .any(|worker| worker.lock_status().core.events.contains_key("restart vote granted"));
-    if !has_restored_quorum {
+    let is_recovered = state.workers.iter().any(|worker| {
+        let events = &worker.lock_status().core.events;
+        events.contains_key("forced vote granted") || events.contains_key("forced election won")
+    });
+    if !is_recovered {
         return check_readiness(state);
     }
-    check_workers(state, |status| match status.readiness {
+    check_server(state, |status| match status.readiness {
         Some(Err(NotReady::MissingServer(_))) => Some(Ok(())),
         readiness => readiness,
     })
 }
 
 fn check_readiness(state: &ServerState) -> Result<(), NotReady> {
+    check_server(state, |status| status.readiness)
+}
+
+fn check_server(
+    state: &ServerState,
+    get_result: fn(&WorkerStatus) -> Option<Result<(), NotReady>>,
+) -> Result<(), NotReady> {
     if state.disk.lock_status().is_failing() {
         return Err(NotReady::DiskFailing);
     }
-    check_workers(state, |status| status.readiness)?;
+    check_workers(state, get_result)?;
     if state.lock_resources().is_address_confirmed { Ok(()) } else { Err(NotReady::Unreachable) }
 }
 

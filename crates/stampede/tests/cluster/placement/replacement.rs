@@ -56,8 +56,9 @@ async fn servers_keep_serving_but_are_not_ready_while_another_is_down() {
 #[tokio::test]
 async fn startup_probe_holds_back_a_rollout_while_another_server_is_down() {
     let mut cluster = start_cluster(3).await;
-    cluster.kill_server(0);
-    cluster.restart_server(0).unwrap();
+    // The restart election of two servers is no forced recovery.
+    (0..2).for_each(|index| cluster.kill_server(index));
+    (0..2).for_each(|index| cluster.restart_server(index).unwrap());
     cluster.wait_until_ready(TEST_TIMEOUT).await.unwrap();
     let has_started = async || cluster.fetch_path(0, "/startupz").await.unwrap().0 == 200;
     wait_until("the startup probe passes", has_started).await;
