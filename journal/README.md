@@ -243,23 +243,26 @@ See also [what the fixes cost](cost-of-the-fixes.md).
 - **Fixed in 0.3.0:** [aborted-addition-kept-a-shown-version](aborted-addition-kept-a-shown-version.md),
   [aborted-status-query-looked-retryable](aborted-status-query-looked-retryable.md), [aborted-uuid-expired-early](aborted-uuid-expired-early.md),
   [agreed-time](agreed-time.md), [alerts-missed-a-total-outage-and-a-second-gap](alerts-missed-a-total-outage-and-a-second-gap.md),
-  [attempt-committed-without-a-write](attempt-committed-without-a-write.md), [backup-behind-a-slow-uplink](backup-behind-a-slow-uplink.md),
-  [backup-lost-its-log-early](backup-lost-its-log-early.md), [backup-lost-output](backup-lost-output.md), [backup-needed-hard-links](backup-needed-hard-links.md),
-  [backup-overlapping-chains](backup-overlapping-chains.md), [backup-position-ahead-of-changes](backup-position-ahead-of-changes.md),
-  [backup-restart-hid-lost-objects](backup-restart-hid-lost-objects.md), [backup-restart-listed-all-manifests](backup-restart-listed-all-manifests.md),
-  [backup-two-writers](backup-two-writers.md), [backup-unreadable-chain](backup-unreadable-chain.md), [call-waited-for-its-function](call-waited-for-its-function.md),
-  [cancellation-discarded-the-doubt-of-a-call](cancellation-discarded-the-doubt-of-a-call.md), [cancelled-write-kept-retrying](cancelled-write-kept-retrying.md),
+  [attempt-committed-without-a-write](attempt-committed-without-a-write.md), [audit-missed-five-faults](audit-missed-five-faults.md),
+  [backup-behind-a-slow-uplink](backup-behind-a-slow-uplink.md), [backup-lost-its-log-early](backup-lost-its-log-early.md), [backup-lost-output](backup-lost-output.md),
+  [backup-needed-hard-links](backup-needed-hard-links.md), [backup-overlapping-chains](backup-overlapping-chains.md),
+  [backup-position-ahead-of-changes](backup-position-ahead-of-changes.md), [backup-restart-hid-lost-objects](backup-restart-hid-lost-objects.md),
+  [backup-restart-listed-all-manifests](backup-restart-listed-all-manifests.md), [backup-two-writers](backup-two-writers.md),
+  [backup-unreadable-chain](backup-unreadable-chain.md), [blocked-holds-stopped-other-expiries](blocked-holds-stopped-other-expiries.md),
+  [call-waited-for-its-function](call-waited-for-its-function.md), [cancellable-writes-took-quadratic-time](cancellable-writes-took-quadratic-time.md),
+  [cancellation-discarded-the-doubt-of-a-call](cancellation-discarded-the-doubt-of-a-call.md),
+  [cancelled-java-call-kept-its-timer](cancelled-java-call-kept-its-timer.md), [cancelled-write-kept-retrying](cancelled-write-kept-retrying.md),
   [capture-behind-a-busy-partition](capture-behind-a-busy-partition.md), [capture-continued-a-rolled-back-log](capture-continued-a-rolled-back-log.md),
   [capture-gave-up-on-a-restarting-copy](capture-gave-up-on-a-restarting-copy.md), [capture-kept-old-credentials](capture-kept-old-credentials.md),
-  [clock-step-and-backup-retention](clock-step-and-backup-retention.md), [cluster-change-closed-a-key](cluster-change-closed-a-key.md),
-  [commit-time-preceded-its-cut](commit-time-preceded-its-cut.md), [csv-import-kept-an-expiry-time](csv-import-kept-an-expiry-time.md),
-  [cutover-behind-a-slow-link](cutover-behind-a-slow-link.md), [cuts-at-misleading-timestamps](cuts-at-misleading-timestamps.md),
-  [damage-at-a-start-raised-no-alert](damage-at-a-start-raised-no-alert.md), [damage-that-looks-like-a-torn-write](damage-that-looks-like-a-torn-write.md),
-  [dashboard-after-revocation-and-fence](dashboard-after-revocation-and-fence.md), [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md),
-  [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md), [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md),
-  [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md), [draining-queue-caused-elections](draining-queue-caused-elections.md),
-  [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md), [edits-postponed-a-revocation](edits-postponed-a-revocation.md),
-  [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md), [exhausted-inodes](exhausted-inodes.md),
+  [clock-step-and-backup-retention](clock-step-and-backup-retention.md), [closed-peers-stayed-in-a-list](closed-peers-stayed-in-a-list.md),
+  [cluster-change-closed-a-key](cluster-change-closed-a-key.md), [commit-time-preceded-its-cut](commit-time-preceded-its-cut.md),
+  [csv-import-kept-an-expiry-time](csv-import-kept-an-expiry-time.md), [cutover-behind-a-slow-link](cutover-behind-a-slow-link.md),
+  [cuts-at-misleading-timestamps](cuts-at-misleading-timestamps.md), [damage-at-a-start-raised-no-alert](damage-at-a-start-raised-no-alert.md),
+  [damage-that-looks-like-a-torn-write](damage-that-looks-like-a-torn-write.md), [dashboard-after-revocation-and-fence](dashboard-after-revocation-and-fence.md),
+  [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md), [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md),
+  [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md), [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md),
+  [draining-queue-caused-elections](draining-queue-caused-elections.md), [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md),
+  [edits-postponed-a-revocation](edits-postponed-a-revocation.md), [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md), [exhausted-inodes](exhausted-inodes.md),
   [expired-key-reported-as-cancelled](expired-key-reported-as-cancelled.md), [explicit-type-hid-an-ambiguous-number](explicit-type-hid-an-ambiguous-number.md),
   [export-mixed-two-instants](export-mixed-two-instants.md), [export-of-an-own-expiry-update](export-of-an-own-expiry-update.md),
   [exported-lifetime-above-the-limit](exported-lifetime-above-the-limit.md), [failed-link-prevented-cuts](failed-link-prevented-cuts.md),
@@ -269,39 +272,45 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [final-checkpoint-missed-a-moving-partition](final-checkpoint-missed-a-moving-partition.md),
   [floors-depended-on-the-end-of-a-command](floors-depended-on-the-end-of-a-command.md), [forced-unfence-hid-lost-commits](forced-unfence-hid-lost-commits.md),
   [foreign-receipt-after-many-drops](foreign-receipt-after-many-drops.md), [full-servers-beside-empty-ones](full-servers-beside-empty-ones.md),
-  [full-standby-never-caught-up](full-standby-never-caught-up.md), [gateway-reserve-refused-all-clients](gateway-reserve-refused-all-clients.md),
-  [go-deadline-counted-from-the-submission](go-deadline-counted-from-the-submission.md), [graceful-stop-left-a-backup-gap](graceful-stop-left-a-backup-gap.md),
-  [headroom-promised-a-blocked-repair](headroom-promised-a-blocked-repair.md), [http-header-limit](http-header-limit.md),
-  [idle-client-generated-expired-keys](idle-client-generated-expired-keys.md), [image-continued-across-a-promotion](image-continued-across-a-promotion.md),
-  [import-expired-the-keys-of-a-day](import-expired-the-keys-of-a-day.md), [import-lost-holds](import-lost-holds.md),
-  [import-reported-keys-of-its-source-as-aborted](import-reported-keys-of-its-source-as-aborted.md),
+  [full-standby-never-caught-up](full-standby-never-caught-up.md), [function-suppressed-a-cancellation](function-suppressed-a-cancellation.md),
+  [gateway-reserve-refused-all-clients](gateway-reserve-refused-all-clients.md), [go-deadline-counted-from-the-submission](go-deadline-counted-from-the-submission.md),
+  [graceful-stop-left-a-backup-gap](graceful-stop-left-a-backup-gap.md), [headroom-promised-a-blocked-repair](headroom-promised-a-blocked-repair.md),
+  [http-header-limit](http-header-limit.md), [idle-client-generated-expired-keys](idle-client-generated-expired-keys.md),
+  [image-continued-across-a-promotion](image-continued-across-a-promotion.md), [import-expired-the-keys-of-a-day](import-expired-the-keys-of-a-day.md),
+  [import-lost-holds](import-lost-holds.md), [import-reported-keys-of-its-source-as-aborted](import-reported-keys-of-its-source-as-aborted.md),
   [interactive-failures-were-not-confirmed](interactive-failures-were-not-confirmed.md), [intermittent-sector-hid-a-switch](intermittent-sector-hid-a-switch.md),
   [interrupted-command-printed-no-key](interrupted-command-printed-no-key.md), [java-response-thread-died-without-heap](java-response-thread-died-without-heap.md),
   [java-responses-needed-the-executor](java-responses-needed-the-executor.md), [lagging-listing-ended-a-restore-early](lagging-listing-ended-a-restore-early.md),
-  [large-http-reads-blocked-other-callers](large-http-reads-blocked-other-callers.md), [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md),
-  [left-out-servers](left-out-servers.md), [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
-  [lossy-recovery-repeated-changes](lossy-recovery-repeated-changes.md), [medium-error-prevented-a-start](medium-error-prevented-a-start.md),
-  [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md), [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md),
-  [node-dropped-options-and-fields](node-dropped-options-and-fields.md), [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md),
-  [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md), [oversized-row-broke-backups](oversized-row-broke-backups.md),
-  [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md), [partial-fence-shown-as-fenced](partial-fence-shown-as-fenced.md),
+  [large-http-reads-blocked-other-callers](large-http-reads-blocked-other-callers.md), [large-reads-exceeded-the-memory-limit](large-reads-exceeded-the-memory-limit.md),
+  [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md), [left-out-servers](left-out-servers.md),
+  [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
+  [lossless-switchover-expired-uuid-keys](lossless-switchover-expired-uuid-keys.md), [lossy-recovery-repeated-changes](lossy-recovery-repeated-changes.md),
+  [medium-error-prevented-a-start](medium-error-prevented-a-start.md), [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md),
+  [moving-primaries-prevented-cuts](moving-primaries-prevented-cuts.md), [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md),
+  [no-state-copy-joined-a-move](no-state-copy-joined-a-move.md), [node-dropped-options-and-fields](node-dropped-options-and-fields.md),
+  [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md), [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md),
+  [oversized-row-broke-backups](oversized-row-broke-backups.md), [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md),
+  [parent-context-ended-before-its-child](parent-context-ended-before-its-child.md), [partial-fence-shown-as-fenced](partial-fence-shown-as-fenced.md),
   [past-clock-step-hid-a-lead](past-clock-step-hid-a-lead.md), [piped-import-refused-new-uuids](piped-import-refused-new-uuids.md),
   [placeholder-error-lacked-its-label](placeholder-error-lacked-its-label.md),
   [postgres-example-dropped-changes-after-a-move](postgres-example-dropped-changes-after-a-move.md),
   [postgres-example-stopped-at-a-loss](postgres-example-stopped-at-a-loss.md), [postgres-example-stopped-at-nan](postgres-example-stopped-at-nan.md),
   [reader-locked-rows-with-prepares](reader-locked-rows-with-prepares.md), [reader-moved-commit-times](reader-moved-commit-times.md),
   [reader-of-one-table-received-others](reader-of-one-table-received-others.md),
-  [reader-starved-writes-with-old-priorities](reader-starved-writes-with-old-priorities.md), [ready-beside-a-failed-disk-or-link](ready-beside-a-failed-disk-or-link.md),
-  [recover-skipped-its-confirmation](recover-skipped-its-confirmation.md), [recovered-standby-never-followed](recovered-standby-never-followed.md),
+  [reader-starved-writes-with-old-priorities](reader-starved-writes-with-old-priorities.md), [reads-locked-healthy-rows](reads-locked-healthy-rows.md),
+  [ready-beside-a-failed-disk-or-link](ready-beside-a-failed-disk-or-link.md), [recover-skipped-its-confirmation](recover-skipped-its-confirmation.md),
+  [recovered-standby-never-followed](recovered-standby-never-followed.md), [rejected-token-closed-a-key](rejected-token-closed-a-key.md),
   [replaced-source-passed-for-current](replaced-source-passed-for-current.md), [replay-exceeded-the-memory-limit](replay-exceeded-the-memory-limit.md),
   [rerun-of-an-intent-differed](rerun-of-an-intent-differed.md), [resend-after-its-deadline-was-aborted](resend-after-its-deadline-was-aborted.md),
+  [restarted-gateways-took-the-client-limit](restarted-gateways-took-the-client-limit.md), [restore-failed-at-one-late-answer](restore-failed-at-one-late-answer.md),
   [restore-failed-halfway](restore-failed-halfway.md), [restore-left-the-cluster-open](restore-left-the-cluster-open.md),
   [restore-to-a-time-applied-later-entries](restore-to-a-time-applied-later-entries.md),
   [retirement-ignored-a-running-successor](retirement-ignored-a-running-successor.md), [review-of-permissions](review-of-permissions.md),
-  [scans-ignored-the-timeout](scans-ignored-the-timeout.md), [scripts-could-not-fail-ci](scripts-could-not-fail-ci.md),
-  [shop-returned-the-payment-of-a-paid-order](shop-returned-the-payment-of-a-paid-order.md), [small-data-had-a-large-log](small-data-had-a-large-log.md),
-  [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md), [spread-left-workers-idle](spread-left-workers-idle.md),
-  [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md), [startup-probe-hid-a-recovered-cluster](startup-probe-hid-a-recovered-cluster.md),
+  [scans-ignored-the-timeout](scans-ignored-the-timeout.md), [schedule-requests-sustained-a-backlog](schedule-requests-sustained-a-backlog.md),
+  [scripts-could-not-fail-ci](scripts-could-not-fail-ci.md), [shop-returned-the-payment-of-a-paid-order](shop-returned-the-payment-of-a-paid-order.md),
+  [small-data-had-a-large-log](small-data-had-a-large-log.md), [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md),
+  [spread-left-workers-idle](spread-left-workers-idle.md), [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md),
+  [startup-probe-hid-a-recovered-cluster](startup-probe-hid-a-recovered-cluster.md),
   [stopping-proxy-deleted-its-successors-socket](stopping-proxy-deleted-its-successors-socket.md),
   [stored-error-overflowed-the-stack](stored-error-overflowed-the-stack.md), [stray-quotes-merged-records](stray-quotes-merged-records.md),
   [subtotal-of-one-row-had-no-warning](subtotal-of-one-row-had-no-warning.md), [switchover-to-a-promoted-standby](switchover-to-a-promoted-standby.md),

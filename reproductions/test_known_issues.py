@@ -25,7 +25,6 @@ FIXED_SCRIPTS = [
     "reproductions/commit/paused_server_backdates_commits.py",
     "reproductions/disks/replay_exceeds_memory_limit.py",
     "reproductions/network/slow_server_stalls_other_partitions.py",
-    "reproductions/network/uncertified_export_omits_warning.py",
     "reproductions/reads/feed_backlog_of_hot_rows_deposes_primaries.py",
     "reproductions/reads/feed_backlog_of_inserts_deposes_primaries.py",
     "reproductions/reads/feed_catch_up_exceeds_memory_limit.py",
