@@ -124,4 +124,8 @@ Even without a failure, 2 of 10 seeds had a gap above one second. To the cluster
 
 At dbd9c500, seeds 2713 and 203740 of 12,000 ended with "timeout waiting until every partition is healthy". Both draw image chunks of one byte and turns of 1 ms, so each image and each comparison takes 5 to 13 s,
 and the planner's moves were still advancing at the limit of 30 s. Seed 1796 later did the same, with moves of 20 and 30 s.
-A run with such chunks now gets another 30 s if a configuration has changed in the first. All other runs keep the limit.
+
+**Cause.** A turn's budget for images and comparisons is a multiple of the chunk size, so such a run handled one record a turn. Only the simulator sets that size.
+
+**Fix.** A chunk adds at least 100 bytes to the budget, and still holds one record. In seeds 0 to 7999, six waits of such runs took 15 to 22 s before, and none takes over 11 s now, of which 10 s are the repair delay.
+For a short time those runs had a limit of 60 s instead. It is 30 s again.

@@ -23,6 +23,8 @@ const BACKLOG_DELAY: Duration = Duration::from_millis(5);
 const BACKLOGGED_CHUNKS_PER_TURN: u64 = 16;
 /// A turn hashes at most this multiple of the chunks that it may send.
 const HASHED_CHUNK_FACTOR: u64 = 2;
+/// A chunk has a whole record, so a smaller budget would allow one record a turn, whatever the chunk count.
+const MIN_CHUNK_WORK_BYTES: usize = 100;
 /// The records that a worker frees in one turn.
 const FREED_RECORDS_PER_TURN: usize = 1024;
 /// The bounds of the pause after the second and each further fetch in a row for which the disk had no space.
@@ -176,7 +178,7 @@ fn compare_copies(partitions: &mut PartitionTable, environment: &mut Environment
     }
     let due_count = environment.replication.comparisons.count_due_chunks(environment.turn.now);
     let chunk_count = due_count.min(HASHED_CHUNK_FACTOR * get_chunks_per_turn(environment));
-    let mut byte_budget = chunk_count as usize * environment.turn.settings.image_chunk_bytes;
+    let mut byte_budget = chunk_count as usize * get_chunk_work_bytes(environment);
     for id in environment.replication.comparisons.take_due(environment.turn.now) {
         if let Some(partition) = partitions.get_and_mark_dirty(id)
             && partition
@@ -188,6 +190,11 @@ fn compare_copies(partitions: &mut PartitionTable, environment: &mut Environment
     }
 }
 
+/// Returns what one chunk adds to the budget of a turn.
+fn get_chunk_work_bytes(environment: &Environment) -> usize {
+    environment.turn.settings.image_chunk_bytes.max(MIN_CHUNK_WORK_BYTES)
+}
+
 fn get_chunks_per_turn(environment: &Environment) -> u64 {
     let is_backlogged = environment.turn.pressure.queue_delay >= BACKLOG_DELAY;
     if is_backlogged { BACKLOGGED_CHUNKS_PER_TURN } else { CHUNKS_PER_TURN }
@@ -196,7 +203,7 @@ fn get_chunks_per_turn(environment: &Environment) -> u64 {
 /// Returns whether the turn's budget, and not the receivers, stopped the streams.
 fn send_images(partitions: &mut PartitionTable, environment: &mut Environment) -> bool {
     let chunk_count = get_chunks_per_turn(environment);
-    let mut byte_budget = chunk_count * environment.turn.settings.image_chunk_bytes as u64;
+    let mut byte_budget = chunk_count * get_chunk_work_bytes(environment) as u64;
     while let Some(id) =
         environment.replication.ready_image_sources.pop_front_if(|_| byte_budget > 0)
     {

@@ -115,13 +115,6 @@ impl Simulation {
         self.find_primary_replica(partition).map(|(_, environment)| environment.turn.member.server)
     }
 
-    /// Returns the configuration of each partition that has a primary.
-    pub(super) fn list_configurations(&self) -> Vec<stampede_protocol::membership::Configuration> {
-        let primaries =
-            self.list_partitions().into_iter().filter_map(|id| self.find_primary_replica(id));
-        primaries.filter_map(|(replica, _)| replica.get_configuration().copied()).collect()
-    }
-
     /// Returns the primary and then the two followers of `partition`, which must have a primary.
     #[track_caller]
     pub fn get_members(&self, partition: PartitionId) -> [ServerId; REPLICA_COUNT] {

@@ -224,22 +224,9 @@ impl Simulation {
     }
 
     /// Waits until [`Self::is_healthy`], and returns the time that took.
-    ///
-    /// With image chunks of one byte, a single move can take most of [`LIVENESS_TIMEOUT`]. Such a run gets the timeout
-    /// once more if a configuration has changed meanwhile.
     #[track_caller]
     pub fn wait_until_healthy(&mut self) -> Duration {
-        let (description, start) = ("every partition is healthy", self.get_time());
-        if self.options.settings.image_chunk_bytes == 1 {
-            let configurations = self.list_configurations();
-            self.wait_until(description, |simulation| {
-                simulation.is_healthy()
-                    || simulation.get_time() - start >= LIVENESS_TIMEOUT
-                        && simulation.list_configurations() != configurations
-            });
-        }
-        self.wait_until(description, Self::is_healthy);
-        self.get_time() - start
+        self.wait_until("every partition is healthy", Self::is_healthy)
     }
 
     /// Runs the next event. Returns `false`, at `deadline`, if none is due by then.
