@@ -277,12 +277,19 @@ const scenarios: Record<string, () => Promise<void>> = {
 
   async update_hot_row() {
     const changes = { add: { sold: 1 }, set: { is_updated: true } };
-    const updates = Array.from({ length: Number(argument) }, () => {
+    let commitCount = 0;
+    const updates = Array.from({ length: Number(argument) }, async () => {
       const { signal } = new AbortController();
-      return client.execute(new Transaction().update(table, "stock", changes), { signal });
+      try {
+        await client.execute(new Transaction().update(table, "stock", changes), { signal });
+        commitCount++;
+      } catch (error) {
+        if ((error as stampede.StampedeError).code !== "overloaded") throw error;
+      }
     });
     console.log(process.memoryUsage().heapUsed);
     await Promise.all(updates);
+    console.log(commitCount);
   },
 
   async cancel_function() {

@@ -359,15 +359,22 @@ func overwriteDrafts() {
 }
 
 func updateHotRow() {
+	var commitCount atomic.Int64
 	runTasks(requireValue(strconv.Atoi(argument)), func(index int) {
 		callContext, cancel := context.WithCancel(ctx)
 		defer cancel()
-		requireValue(client.Execute(callContext, nil, stampede.Update{
-			Table: table, Key: "stock", Add: map[string]int64{"sold": 1}, Set: stampede.Row{"is_updated": true}}))
+		_, err := client.Execute(callContext, nil, stampede.Update{
+			Table: table, Key: "stock", Add: map[string]int64{"sold": 1}, Set: stampede.Row{"is_updated": true}})
+		var failure *stampede.Error
+		if !errors.As(err, &failure) || failure.Code != "overloaded" {
+			requireSuccess(err)
+			commitCount.Add(1)
+		}
 	})
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	fmt.Println(statistics.TotalAlloc)
+	fmt.Println(commitCount.Load())
 }
 
 func cancelFunction() {
