@@ -12,4 +12,4 @@ So once an error is proven, the clock also subtracts it for the time since the s
 
 **Tests.** `fast_clock_is_slowed_to_the_rate_of_its_peers`, `fast_clock_returns_what_it_has_gained_before_its_first_measurement` and `one_wrong_peer_and_late_pongs_slow_no_clock`. The simulator has no clocks of different rates.
 
-**Cost and limits.** A new process needs half a second for its first measurement, and more if round trips are long. No clock can know its rate before that, so a row that expires or fails over within that time can be early by the gain so far. Beside a single peer with a slow clock, rows expire late.
+**Cost and limits.** A new process needs half a second for its first measurement, and more if round trips are long. No clock can know its rate before that, so a row that expires or fails over within that time can be early by the gain so far (`fast_clock_expires_no_row_early_before_its_first_measurement`, an expected failure). Beside a single peer with a slow clock, rows expire late.

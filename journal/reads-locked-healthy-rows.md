@@ -27,7 +27,8 @@ one second of the long overload had 3,385 commits, and the median of the triple 
 That alone left one second at 2,336 commits. The shares of reads that had taken locks were still evaluated, so under that pressure a share at a cut keeps the short timeout too.
 
 **Open.** A large `snapshot` read takes locks (`large_snapshot_read_delays_no_write`), because only `Prepare`s announce their results and wait for the budgets of memory and work. So does one that scans an overdue row,
-or whose passes keep failing. No fix was tried for those. In a small cluster, late strict reads still take locks beside such contention.
+or whose passes keep failing. No fix was tried for those. In a small cluster, late strict reads still take locks beside such contention
+(`late_strict_read_among_three_servers_delays_no_addition_beside_lock_contention`).
 
 **A lead that was no bug.** While syncs take over 250 ms, each new ceiling supersedes the last before that is durable. A read then waits for a sync, as it would anyway, and the next fast sync ends that
 (`snapshot_reads_continue_beside_syncs_that_outlast_the_ceiling`).

@@ -169,6 +169,16 @@ mod tests {
         }
     }
 
+    /// An expected failure: see docs/known-issues.md.
+    #[test]
+    #[should_panic(expected = "a row expires early")]
+    fn fast_clock_expires_no_row_early_before_its_first_measurement() {
+        let times = list_readings([1.05, 1.0, 1.0], 200);
+        let elapsed = times[1] - times[0];
+        let max_elapsed = Duration::from_millis(500).mul_f64(1.0 + TOLERATED_RATE_ERROR);
+        assert!(elapsed <= max_elapsed, "a row expires early: 500 ms count as {elapsed:?}");
+    }
+
     #[test]
     fn fast_clock_is_slowed_to_the_rate_of_its_peers() {
         let duration_ms = measure_ten_seconds([1.05, 1.0, 1.0], 200);

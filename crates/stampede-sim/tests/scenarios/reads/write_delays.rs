@@ -222,3 +222,33 @@ fn large_snapshot_read_delays_no_write() {
     simulation.run_for(MAX_WRITE_LATENCY);
     assert!(simulation.has_reply(ticket), "a write took over {MAX_WRITE_LATENCY:?}");
 }
+
+/// Returns whether an addition commits in time while a strict read of its row waits for a late `Commit`.
+/// If `has_lock_waiter`, another transaction waits for the lock of another row.
+fn is_addition_timely_beside_late_read(has_lock_waiter: bool) -> bool {
+    let mut simulation = create_cluster_with_late_commit(3, |order, key| {
+        add_to_account(order, key);
+        order.put(("carts", key), &Row::new());
+    });
+    if has_lock_waiter {
+        let mut waiter = Transaction::new();
+        waiter.put(("orders", &simulation.find_key(HOME), &[1; 300]), &Row::new());
+        waiter.put(("carts", &simulation.find_key(PARTICIPANT)), &Row::new());
+        simulation.start_transaction(2, &waiter);
+        simulation.run_for(to_millis(5));
+    }
+    let view = create_view(&simulation, &[PARTICIPANT]);
+    start_read(&mut simulation, 0, &view, Consistency::Strict);
+    simulation.run_for(to_millis(75));
+    let ticket = simulation.start_transaction(1, &create_order(&simulation, add_to_account));
+    simulation.run_for(MAX_WRITE_LATENCY);
+    simulation.has_reply(ticket)
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the addition waited behind the read")]
+fn late_strict_read_among_three_servers_delays_no_addition_beside_lock_contention() {
+    assert!(is_addition_timely_beside_late_read(false), "the addition is late without contention");
+    assert!(is_addition_timely_beside_late_read(true), "the addition waited behind the read");
+}
