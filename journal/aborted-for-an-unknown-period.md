@@ -61,8 +61,10 @@ Counting every import would be safe, but each price list would then take the out
 Tests: `import_of_any_form_into_an_unused_cluster_expires_only_earlier_unsettled_keys` and `import_of_new_rows_expires_no_key`, which now commits
 a key first. An import reads its rows until one differs, and needs every partition of a cluster without committed keys.
 
-That need stays (`import_needs_every_partition`). A row can be the effect of a commit whose key belongs to any partition. One that is cut off during the import has
-the same state and input as without it, so it would answer `aborted` for that commit. The error now gives this reason.
+That need stays (`import_needs_every_partition`), and now applies to every import without `--keep-keys`. A row can be the effect of a commit whose key belongs to any partition, because the key's scope
+need not be the row's key. Let partition P be unreachable for the command. In one run no import happens, and P must accept a recent UUID that it lacks. In another the import has written that request's row elsewhere,
+and P must refuse the UUID, or the request applies twice. P has the same state and messages in both, so the second run must not happen. A floor that P fetches later does not help: P may only be cut off, and keep serving.
+It would have to confirm a lease with the others for its keys, so that their outage stops its keyed writes. The error names the cause, and `--keep-keys`.
 
 ## The origin of an export file
 

@@ -115,7 +115,9 @@ async fn raise_key_floors(
         if !is_retryable || Instant::now() >= deadline {
             client.check_server_release("an import").await?;
             let error = anyhow::Error::new(error);
-            let hint = "without --keep-keys, an import needs every partition; repeat it when all are available";
+            let hint = "an import needs every partition, because each must expire its earlier idempotency keys; repeat \
+                        it when all are available, or pass --keep-keys if the rows are not the effects of requests to \
+                        another cluster";
             return Err(if is_retryable { error.context(hint) } else { error });
         }
         tokio::time::sleep(RETRY_DELAY).await;
