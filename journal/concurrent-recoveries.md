@@ -27,6 +27,15 @@ earlier releases have no list, so a copy from between two such lossy recoveries 
 **Rejected.** Letting the later side serve while the other's copies are set aside. Only the clocks say which is later, and the rows that it serves may lack
 acknowledged commits although no operator has accepted that.
 
+## The abandoned side stopped the chosen one again
+
+A model tester kept the earlier of two conflicting recoveries, and then started the other side with its disks. The partitions stopped again. A plan learned of an unreachable
+recovery only from the epochs of the replicas, and the fence had replaced those.
+
+A replica now remembers each recovery that it was compared with, and reports it in its status. The plan says that it discards that recovery, and the barrier lists it. A side that the inspected processes have never met,
+that was recovered again, or that has committed since the command still stops the partition. So does one that they have forgotten in a restart, because the list is only in memory, and a higher lineage's
+`--trust-disks`, whose id no message carries. Each of these loses nothing. The test is `abandoned_side_of_a_conflict_rejoins_only_if_the_chosen_side_has_observed_it`.
+
 ## Servers that a recovery left out
 
 They served old rows while a reachable server knew better. A server sent only the route of a recovered planner on a new connection, and a restart lost the lineage

@@ -214,4 +214,7 @@ pub struct ReplicaStatus {
     /// See [`Vote::may_be_left_out`](crate::replication::Vote::may_be_left_out).
     #[serde(deserialize_with = "read_trailing_field")]
     pub may_be_left_out: bool,
+    /// The recoveries outside of the log that this process has compared it with (R22).
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub observed_recoveries: BTreeSet<RecoveryId>,
 }

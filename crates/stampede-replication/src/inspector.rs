@@ -136,6 +136,7 @@ impl<'a> ReplicaInspector<'a> {
             max_timestamp: copy.get_max_commit_timestamp(),
             may_be_left_out: self.replica.consensus.timer.may_be_left_out(copy),
             recovery_history: copy.read_recovery_history(),
+            observed_recoveries: copy.observed_recoveries.clone(),
             unix_time: Some(Duration::from_micros(clock_reading.host_us as u64)),
         }
     }

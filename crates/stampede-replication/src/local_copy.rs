@@ -8,6 +8,7 @@ use stampede_protocol::image::{ImageAction, ImageEnd, ImagePart, ImageRequest};
 use stampede_protocol::log_read::LOG_READERS_GROUP;
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::recovery::RecoveryId;
 use stampede_protocol::replication::{Acknowledgement, ImageDemand};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
@@ -54,6 +55,8 @@ pub struct LocalCopy {
     pub(crate) vote_sync_time: Timestamp,
     /// The lineage that is confirmed to supersede the last recovery in the log (R22).
     pub(crate) superseding_lineage: Lineage,
+    /// See [`stampede_protocol::recovery::ReplicaStatus::observed_recoveries`]. The epoch of a fence hides them.
+    pub(crate) observed_recoveries: BTreeSet<RecoveryId>,
     pub(crate) last_pause: Option<Pause>,
     pub(crate) receiver: ImageReceiver,
     /// The size of the outdated copy that has left the memory for its image, and is still on disk (R15).
@@ -77,6 +80,7 @@ impl LocalCopy {
             hard_state_batch: 0,
             vote_sync_time: Timestamp::default(),
             superseding_lineage: Lineage::default(),
+            observed_recoveries: BTreeSet::new(),
             last_pause: None,
             receiver: ImageReceiver::default(),
             unloaded_bytes: None,

@@ -122,6 +122,7 @@ impl LocalCopy {
             .map(|timestamp| (self.log.get_last_position(), timestamp));
         let is_confirmed = recovery.is_initial() && log_end.is_none();
         if !is_confirmed {
+            self.observed_recoveries.insert(RecoveryId::from_lineage(lineage));
             let query = ReplicationMessage::QueryRecovery { recovery, lineage, log_end };
             context.send_message(server, self.get_partition(), query);
         }
@@ -237,6 +238,7 @@ impl Replica {
             let answer = ReplicationMessage::RecoverySuperseded { recovery, lineage };
             return context.send_message(server, partition, answer);
         }
+        self.copy.observed_recoveries.insert(recovery);
         let reason = "the server holds a copy from a conflicting recovery, or one that has committed \
                       since a recovery left it out";
         self.stop_partition(server, reason, context);

@@ -69,6 +69,8 @@ pub struct Continuation {
     pub known_recoveries: BTreeSet<RecoveryId>,
     /// The copies from recoveries that the newest copy does not know of.
     pub conflicting_copies: Vec<ConflictingCopy>,
+    /// The recoveries that a replica has observed, and that no answering replica holds or supersedes.
+    pub unreachable_recoveries: BTreeSet<RecoveryId>,
 }
 
 /// The diagnosis of one partition without a primary.
@@ -101,13 +103,14 @@ impl PartitionPlan {
             version_clock_offset,
             last_commit_time,
             known_recoveries,
+            unreachable_recoveries,
             ..
         } = self.continuation.as_ref()?;
         let quorum = match self.remedy {
             Remedy::AcceptDataLoss => ForcedQuorum::NewLineage {
                 lineage: max_lineage.to_next(rng.random())?,
                 voters: *voters.first_chunk()?,
-                superseded_recoveries: (known_recoveries.iter().copied())
+                superseded_recoveries: (known_recoveries.union(unreachable_recoveries).copied())
                     .chain([RecoveryId::from_lineage(*max_lineage)])
                     .collect(),
             },
@@ -208,6 +211,7 @@ pub fn plan_partition(
         ),
         known_recoveries: known_recoveries.collect(),
         conflicting_copies,
+        unreachable_recoveries: find_unreachable_recoveries(replicas),
     };
     Some(PartitionPlan { remedy, continuation: Some(continuation), ..plan })
 }
@@ -268,6 +272,18 @@ fn list_conflicting_copies(
         row_count: copy.row_count,
     };
     conflicting.map(describe_copy).collect()
+}
+
+/// Returns [`Continuation::unreachable_recoveries`].
+fn find_unreachable_recoveries(
+    replicas: &BTreeMap<ServerId, ReplicaStatus>,
+) -> BTreeSet<RecoveryId> {
+    let logged = BTreeSet::from_iter(
+        replicas.values().flat_map(|replica| replica.recovery_history.iterate_recoveries()),
+    );
+    let observed =
+        replicas.values().flat_map(|replica| replica.observed_recoveries.iter().copied());
+    observed.filter(|recovery| !recovery.is_initial() && !logged.contains(recovery)).collect()
 }
 
 /// Iterates over the processes that answer for the servers of `configuration`, except `primary`.
@@ -354,6 +370,7 @@ mod tests {
                 unix_time: None,
                 max_timestamp: Default::default(),
                 may_be_left_out: false,
+                observed_recoveries: BTreeSet::new(),
             };
             Some((ServerId(server), status))
         });

@@ -244,12 +244,15 @@ fn format_partition(plan: &PartitionPlan) -> String {
     } else {
         String::new()
     };
-    let conflicts = String::from_iter(copy.conflicting_copies.iter().map(|other| {
+    let mut conflicts = String::from_iter(copy.conflicting_copies.iter().map(|other| {
         format!(
             "\n    DISCARDS the conflicting copy of server {} at log index {}, with the commits that only it holds",
             other.server, other.last.index
         )
     }));
+    if plan.remedy == Remedy::AcceptDataLoss && !copy.unreachable_recoveries.is_empty() {
+        conflicts += "\n    DISCARDS the commits of another recovery, whose servers do not answer";
+    }
     format!(
         "  {name}: continue from server {} at log index {} with {} rows; unreachable: {}; \
          without state: {}{doubt}{conflicts}",

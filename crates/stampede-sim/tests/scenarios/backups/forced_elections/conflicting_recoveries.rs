@@ -100,3 +100,31 @@ fn copies_of_ancestor_recoveries_rejoin_without_a_command() {
         assert_eq!(read_balances(&mut simulation)[0], 4, "seed {seed}");
     }
 }
+
+#[test]
+fn abandoned_side_of_a_conflict_rejoins_only_if_the_chosen_side_has_observed_it() {
+    for (seed, has_met) in (0..8).map(|seed| (seed, seed < 6)) {
+        let mut simulation = create_cluster(Options::new(seed, 5));
+        let (members, spares) = (simulation.get_members(HOME), list_spare_servers(&simulation));
+        let [chosen, abandoned] = [0, 1].map(|index| [members[index], spares[index]]);
+        recover_and_commit(&mut simulation, &chosen, Remedy::AcceptDataLoss, 2);
+        recover_and_commit(&mut simulation, &abandoned, Remedy::AcceptDataLoss, 1);
+        if has_met {
+            chosen.into_iter().for_each(|server| simulation.start_server(server));
+            simulation.run_for(5 * FAILOVER_LIMIT);
+            assert_eq!(simulation.find_primary(HOME), None, "seed {seed}");
+            abandoned.into_iter().for_each(|server| simulation.cut_power(server));
+        } else {
+            restart_only(&mut simulation, &[chosen[0], members[2]]);
+        }
+        let servers = if has_met { chosen } else { [chosen[0], members[2]] };
+        recover_partition(&mut simulation, HOME, &servers, Remedy::AcceptDataLoss);
+        simulation.repair_all_faults();
+        simulation.run_for(5 * FAILOVER_LIMIT);
+        assert_eq!(simulation.find_primary(HOME).is_some(), has_met, "seed {seed}");
+        if has_met {
+            simulation.audit();
+            assert_eq!(read_balances(&mut simulation)[0], 2, "seed {seed}");
+        }
+    }
+}
