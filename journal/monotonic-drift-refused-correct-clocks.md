@@ -38,4 +38,7 @@ agreement that a sample supported (`worker_without_samples_follows_no_fast_slew`
 | That server restarts before its network works. A plain restart of all servers did it in 2 of about 40 runs | The first ping waited for its connection, so its interval included the fast clock, and one such sample sufficed for the first agreement | A sample with a round trip above 10 ms counts for the first agreement only if its ping followed a pong of that peer | `ping_that_has_waited_for_its_link_confirms_no_fast_host` |
 | One link of that server is delayed by 600 ms, or loses packets | A sample that permitted both the host's clock and the agreed time counted for the host, and outvoted a prompt peer | Once a sample has excluded the host's offset, such samples count for the agreed time, until the host's clock changes | `slow_links_do_not_restore_a_contradicted_host` |
 
-Both tests fail without the fix. **Cost.** On links above 10 ms, a new process serves one round trip later. **Remains.** A clock whose error no sample has ever excluded is adopted up to the delay of the links, as no measurement can show it.
+At first an exclusion never ended. A model tester corrected three clocks in turn on links of 30 ms, and two servers then stayed 30 ms early for good. An equally precise sample that permits the host now revokes it
+(`host_that_was_corrected_before_its_peers_is_accepted_on_slow_links`).
+
+All three tests fail without their fix. **Cost.** On links above 10 ms, a new process serves one round trip later. **Remains.** A clock whose error no sample has ever excluded is adopted up to the delay of the links, as no measurement can show it.

@@ -93,8 +93,9 @@ pub struct AgreedClock {
     step_time: Option<Timestamp>,
     /// The host's offset at the last request for samples.
     sampled_offset_us: i64,
-    /// The host's offset when a sample last excluded it.
-    excluded_offset_us: Option<i64>,
+    /// The host's offset when a sample last excluded it, and the round trip of that sample. One that is as precise
+    /// and permits the offset revokes this.
+    exclusion: Option<(i64, Duration)>,
     needs_samples: bool,
     has_requested_samples: bool,
     /// The consecutive samples that have contradicted the host's clock. A stall can cause one.
@@ -207,7 +208,11 @@ impl AgreedClock {
         let sample = Sample { server, sent_at, received_at: now, connected_at, reading };
         let host_us = self.get_host_offset(now);
         if !sample.permits_offset(host_us, settings) {
-            self.excluded_offset_us = Some(host_us);
+            self.exclusion = Some((host_us, now - sent_at));
+        } else {
+            self.exclusion.take_if(|(_, round_trip)| {
+                now - sent_at <= *round_trip + settings.max_clock_offset
+            });
         }
         self.samples.retain(|sample| sample.server != server && is_recent(sample, now, settings));
         self.samples.push(sample);
@@ -260,9 +265,7 @@ impl AgreedClock {
         };
         // A sample that permits both offsets does not outweigh one that has excluded the host's.
         let is_host_excluded = is_far(host_us, old_us, settings)
-            && self
-                .excluded_offset_us
-                .is_some_and(|offset_us| !is_far(offset_us, host_us, settings));
+            && self.exclusion.is_some_and(|(offset_us, _)| !is_far(offset_us, host_us, settings));
         let clamp_median = |min_sent_at| {
             let [host_median_us, old_median_us] = [host_us, old_us].map(|anchor_us| {
                 let [low_us, high_us] =

@@ -190,3 +190,16 @@ fn slow_links_do_not_restore_a_contradicted_host() {
         }
     }
 }
+
+#[test]
+fn host_that_was_corrected_before_its_peers_is_accepted_on_slow_links() {
+    let (mut fixture, round_trip) = (Fixture::default(), Duration::from_millis(60));
+    // The peers' clocks are first 500 ms behind, and are read in the middle of each round trip.
+    for (host_error_ms, age_ms, expected_ms) in [(-500, 530, -500), (0, 530, -500), (0, 30, 0)] {
+        fixture.host_error_ms = host_error_ms;
+        for server in [1, 2].repeat(5) {
+            fixture.receive_late_pong(server, round_trip, age_ms);
+        }
+        assert_eq!(fixture.measure_error_ms(), expected_ms);
+    }
+}
