@@ -92,3 +92,8 @@ The current group also still replaces the old one without a report if it has the
 A cluster resumes about 200 ms later after all of its servers have stopped. A power cut together with one disk from before that server's membership now needs `recover --trust-disks`, like an empty disk.
 
 **Tests.** `restarts::former_members`, the random runs with six or more servers, and four mutations. Without the fix, the 34th seed fails.
+
+## Two groups that shared a server
+
+A model tester moved a partition to two new servers, and started its three first ones from old disks. The partition stopped, but `recover --accept-data-loss` continued from the old group, listed no conflict, and lost 200 of 200 orders.
+It had recognized two groups only by disjoint configurations. A log of a later epoch that ends at or below another copy's committed index now shows them too. Test: `recovery_keeps_the_longer_log_of_two_groups_that_share_a_server`.

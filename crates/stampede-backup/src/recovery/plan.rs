@@ -246,10 +246,16 @@ fn find_newest_copy(
 /// Returns whether `copy` is fenced, and belongs to another group of the lineage of `other` (R36).
 fn is_rival_copy(copy: &ReplicaStatus, other: &ReplicaStatus) -> bool {
     let lineage = copy.last.epoch.get_lineage();
+    // Within one group, a later epoch continues every committed entry.
+    let lacks_commit = |first: &ReplicaStatus, second: &ReplicaStatus| {
+        first.last.epoch > second.committed.epoch && first.last.index <= second.committed.index
+    };
     lineage == other.last.epoch.get_lineage()
         && lineage < copy.epoch.get_lineage()
         && copy.configuration.zip(other.configuration).is_some_and(|(own, others)| {
             own.iterate_servers().all(|server| !others.has_server(server))
+                || lacks_commit(copy, other)
+                || lacks_commit(other, copy)
         })
 }
 

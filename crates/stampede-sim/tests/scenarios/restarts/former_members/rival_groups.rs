@@ -1,9 +1,13 @@
 //! A group that old disks have elected meets the current one (R36).
 
+use std::collections::BTreeMap;
+
 use stampede_backup::recovery::{Remedy, plan_partition};
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::id::{Epoch, LogPosition, PartitionId, ServerId};
+use stampede_protocol::membership::Configuration;
 use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::recovery::ReplicaStatus;
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_sim::operator::recover_partition;
 use stampede_sim::{Body, FAILOVER_LIMIT, Node, Options, Simulation, Verdict};
@@ -145,6 +149,25 @@ fn group_from_old_disks_with_a_higher_epoch_deletes_no_current_copy() {
     moved.raise_rival_epoch();
     moved.restart_members_beside_rivals();
     moved.assert_deposits_are_recovered();
+}
+
+#[test]
+fn recovery_keeps_the_longer_log_of_two_groups_that_share_a_server() {
+    let mut moved = MovedPartition::with_rival_group(1);
+    moved.raise_rival_epoch();
+    moved.restart_members_beside_rivals();
+    let get_status = |server| moved.simulation.get_replica_status(server, HOME).unwrap();
+    let mut replicas = BTreeMap::from(moved.former_members.map(|id| (id, get_status(id))));
+    let statuses = moved.members.map(get_status);
+    let shared_member = replicas[&moved.former_members[0]].member;
+    let configuration = Configuration::new([statuses[0].member, statuses[1].member, shared_member]);
+    for status in statuses.into_iter().take(2) {
+        let status = ReplicaStatus { configuration: Some(configuration), ..status };
+        replicas.insert(status.member.server, status);
+    }
+    let plan = plan_partition(HOME, &replicas, &Default::default()).unwrap().continuation.unwrap();
+    assert!(moved.members.contains(&plan.server), "the recovery continues from {}", plan.server);
+    assert_eq!(plan.conflicting_copies.len(), 3);
 }
 
 #[test]
