@@ -17,3 +17,8 @@ If that fails too, a continuous backup or a standby keeps copying and warns, and
 A cluster whose notices are later still, or that has no working relay, gets no new restorable time. Each primary adds about 18 bytes to the record, for 16 primaries at most.
 
 **Limits.** A change of primary still spoils the cut that is open, and a strict read still needs a cut after the election of each of its primaries. Captures among more than a few servers were not measured.
+
+## A regression before the finalization
+
+A model tester failed one link in an upgraded cluster at version 1, and a promoted standby then lacked all 237 later orders. Relays and the record of primaries need version 2, but the fallback was gone at either version.
+Below version 2 a partition now lists no cuts, so a capture behaves as in 0.2.0, and the fix of the order waits for `upgrade finalize`. Test: `capture_advances_beside_a_failed_link_before_an_upgrade_is_finalized`.

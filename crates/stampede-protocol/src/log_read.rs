@@ -116,7 +116,7 @@ pub struct LogPage<'a> {
     #[serde(deserialize_with = "read_trailing_field")]
     pub history_ids: Option<[u64; 2]>,
     /// Recent cuts up to `resolved_timestamp`, in ascending order, whose members include every primary of the
-    /// partition since before the cut (R32). It is `None` in release 0.2.0.
+    /// partition since before the cut (R32). It is `None` below cluster version 2.
     #[serde(deserialize_with = "read_trailing_field")]
     pub certified_cuts: Option<Vec<crate::cut::Cut>>,
 }

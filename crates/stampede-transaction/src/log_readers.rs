@@ -103,7 +103,9 @@ pub(crate) fn handle_log_read(
         context.service.attach_timestamp <= cut.timestamp
             || record.has_only_member_primaries(cut.timestamp, members)
     });
-    let certified_cuts = cuts.map(|(cut, _)| cut).collect();
+    // Below that version, a failed link or a new primary could leave a capture without a cut for good.
+    let certified_cuts = (context.messenger.view.cluster_version >= ClusterVersion::SECOND)
+        .then(|| cuts.map(|(cut, _)| cut).collect());
 
     let (max_bytes, mut records) = (request.max_bytes.min(MAX_LOG_PAGE_BYTES), Vec::new());
     let position = context.primary.read_log(request.after_index, max_bytes as usize, &mut records);
@@ -125,7 +127,7 @@ pub(crate) fn handle_log_read(
             [request.after_index, position.map_or(0, |position| position.index)]
                 .map(|index| record.find_history_id(index))
         }),
-        certified_cuts: Some(certified_cuts),
+        certified_cuts,
     };
     hold_value(context, caller, page);
     Ok(())

@@ -22,7 +22,7 @@ pub(crate) const UNCERTIFIED_MESSAGE: &str =
     "the partitions have no certified cut in common; check the links between the servers";
 
 pub(super) struct CertifiedCuts {
-    /// The cuts in the last complete page of each partition, or `None` if its server is of release 0.2.0.
+    /// The cuts in the last complete page of each partition, or `None` below cluster version 2.
     lists: Vec<Option<Vec<Cut>>>,
     /// When each of those pages arrived.
     page_times: Vec<Timestamp>,
