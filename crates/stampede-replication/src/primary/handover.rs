@@ -23,6 +23,9 @@ const LAG_TOLERANCE_DIVISOR: u32 = 16;
 /// The wait starts again whenever a lag above this has fallen by an eighth. Otherwise the tolerance would
 /// overtake a backlog that drains slowly, because the writes take most of the successor's capacity.
 const SHORT_LAG: Duration = Duration::from_millis(10);
+/// A successor starts within `caught_up_bytes`. A constant delay at most doubles that between two
+/// acknowledgements, so a lag above this multiple is a growing backlog.
+const BACKLOG_FACTOR: u64 = 2;
 
 /// A handover in progress.
 pub struct Handover {
@@ -31,6 +34,10 @@ pub struct Handover {
     deadline: Timestamp,
     /// The successor's lag at `start_time`.
     start_lag: Duration,
+    /// Whether the successor has fallen behind the writes.
+    has_backlog_grown: bool,
+    /// Whether the successor was ever silent for longer than a handover tolerates, as with a slow disk.
+    has_stalled: bool,
     stage: Stage,
 }
 
@@ -52,6 +59,8 @@ impl Handover {
             start_time: turn.now,
             deadline: turn.now + turn.settings.handover_timeout * LAG_TOLERANCE_DIVISOR,
             start_lag: Duration::MAX,
+            has_backlog_grown: false,
+            has_stalled: false,
             stage: Stage::Preparing { sample_index: commit_index, sample_time: turn.now },
         }
     }
@@ -71,6 +80,12 @@ impl Handover {
         view.turn.now >= self.deadline || !view.peers.is_live(self.successor)
     }
 
+    /// Returns whether fewer writes would let the successor keep up. They shorten neither a constant
+    /// delay nor a stall.
+    pub fn is_limited_by_throughput(&self) -> bool {
+        self.has_backlog_grown && !self.has_stalled
+    }
+
     /// Takes the next step, at the end of a turn. The announcement waits for the call after the
     /// pause, because the service writes its last entry in between.
     #[cold]
@@ -83,6 +98,13 @@ impl Handover {
         let commit_index = copy.log.get_commit_index();
         let match_index = tracker.get_match_index(self.successor);
         let Turn { now, ref settings, .. } = *context.turn;
+        if let Some(successor) = tracker.find_server(self.successor.server) {
+            let lag_bytes = (copy.log.count_bytes_after(match_index))
+                .saturating_sub(copy.log.count_bytes_after(commit_index));
+            self.has_backlog_grown |= lag_bytes > BACKLOG_FACTOR * settings.caught_up_bytes
+                || match_index < copy.log.get_base().index;
+            self.has_stalled |= !successor.is_advancing(context.turn);
+        }
         match self.stage {
             Stage::Preparing { sample_index, sample_time } if match_index >= sample_index => {
                 let lag = now - sample_time;

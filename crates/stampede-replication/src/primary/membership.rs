@@ -1,5 +1,6 @@
 //! Replacing a member, or a restarted server's former process, through a joint configuration (R4, R5).
 
+use stampede_base::Turn;
 use stampede_protocol::comparison::{ComparisonId, ComparisonOutcome, ComparisonStatus};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::limits::REPLICA_COUNT;
@@ -160,27 +161,38 @@ impl MembershipChange {
 
     /// Returns whether to refuse new work, so that a learner that is slower than the writes catches up (R56).
     #[inline]
-    pub fn update_throttle(&mut self, tracker: &ProgressTracker, log: &ReplicatedLog) -> bool {
+    pub fn update_throttle(
+        &mut self,
+        tracker: &ProgressTracker,
+        log: &ReplicatedLog,
+        turn: &Turn,
+    ) -> bool {
         let Some(Replacement { added, may_throttle: true, is_cutover_repeated, throttle, .. }) =
             &mut self.replacement
         else {
             return false;
         };
         tracker.find_server(*added).is_some_and(|learner| {
-            (learner.get_image_count() > MAX_IMAGE_COUNT || *is_cutover_repeated)
-                && throttle.get_or_insert(WriteThrottle::new(log)).update_credit(learner, log)
+            // A stalled learner earns no credit, and must not stop the partition.
+            let is_throttled = if *is_cutover_repeated {
+                learner.is_advancing(turn)
+            } else {
+                learner.get_image_count() > MAX_IMAGE_COUNT && !learner.has_stalled_image(turn)
+            };
+            *throttle = is_throttled.then(|| throttle.unwrap_or(WriteThrottle::new(log)));
+            throttle.as_mut().is_some_and(|throttle| throttle.update_credit(learner, log))
         })
     }
 
     /// Handles a failed handover to `successor`. If that was a cutover, the replacement rolls back, unless
-    /// the successor `is_live` and throttled writes may still let it keep up (R56).
-    pub fn handle_failed_handover(&mut self, successor: ServerId, is_live: bool) {
+    /// `can_throttle_help` the successor to keep up in a second one (R56).
+    pub fn handle_failed_handover(&mut self, successor: ServerId, can_throttle_help: bool) {
         let Some(replacement) =
             self.replacement.as_mut().filter(|running| running.added == successor)
         else {
             return;
         };
-        if is_live && replacement.may_throttle && !replacement.is_cutover_repeated {
+        if can_throttle_help && replacement.may_throttle && !replacement.is_cutover_repeated {
             // The credit from an image says nothing about the link from the primary.
             (replacement.is_cutover_repeated, replacement.throttle) = (true, None);
         } else {

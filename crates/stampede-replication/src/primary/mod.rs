@@ -751,7 +751,7 @@ impl Primary {
 
     fn update_congestion(&mut self, log: &ReplicatedLog, turn: &Turn) {
         let limit = turn.settings.congestion_bytes;
-        self.is_congested = self.membership.update_throttle(&self.tracker, log)
+        self.is_congested = self.membership.update_throttle(&self.tracker, log, turn)
             || self.gate.get_byte_count() as u64 > limit;
         if log.get_sealed_bytes() > 0 {
             self.is_congested |= log.count_bytes_after(log.get_commit_index()) > limit;
@@ -879,8 +879,9 @@ impl Primary {
         };
         context.record_mark(Mark::HandoverAbandoned);
         context.shared.changed_routes.push(partition);
-        let is_live = context.peers.is_live(handover.successor);
-        self.membership.handle_failed_handover(handover.successor.server, is_live);
+        let can_throttle_help =
+            context.peers.is_live(handover.successor) && handover.is_limited_by_throughput();
+        self.membership.handle_failed_handover(handover.successor.server, can_throttle_help);
     }
 
     /// Lets this primary replace the state of a follower that has applied the log up to `applied`, if

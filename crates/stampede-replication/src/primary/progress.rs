@@ -1,5 +1,7 @@
 //! What a primary knows of one follower, and what it sends that follower next.
 
+use std::time::Duration;
+
 use stampede_base::{Settings, Turn};
 use stampede_protocol::id::{Incarnation, LogIndex, ServerId};
 use stampede_protocol::membership::Member;
@@ -55,6 +57,10 @@ struct Lag {
     is_needed: bool,
     /// In [`FollowerState::Image`], how far the image has come.
     image: ImageProgress,
+    /// When `image` last changed its size.
+    image_advance_time: Timestamp,
+    /// For how long the last image that failed had not grown by then.
+    previous_image_stall: Duration,
     /// Rejections of earlier rounds are stale: they precede the last change of `sent_index`.
     resync_round: u64,
     /// The value that `sent_index` was last set back to.
@@ -86,6 +92,8 @@ impl Progress {
                 backlog_bytes: 0,
                 is_needed: false,
                 image: ImageProgress::default(),
+                image_advance_time: now,
+                previous_image_stall: Duration::ZERO,
                 resync_round: 0,
                 resync_index: sent_index,
                 is_diverged: false,
@@ -218,12 +226,19 @@ impl Progress {
         } else if self.state == FollowerState::Image {
             let image = &mut self.lag.image;
             let reported = rejection.image.unwrap_or_default();
-            self.lag.image_count += u32::from(reported.received_bytes < image.received_bytes);
+            if reported.received_bytes < image.received_bytes {
+                self.lag.image_count += 1;
+                self.lag.previous_image_stall = now - self.lag.image_advance_time;
+            }
+            if reported.received_bytes != image.received_bytes {
+                self.lag.image_advance_time = now;
+            }
             *image = ImageProgress { index: image.index.max(reported.index), ..reported };
             return false;
         } else {
             self.lag.image =
                 ImageProgress { index: log.get_base().index, ..ImageProgress::default() };
+            self.lag.image_advance_time = now;
             self.state = FollowerState::Image;
             self.lag.image_count += 1;
             self.lag.copy_source = None;
@@ -292,6 +307,22 @@ impl Progress {
         // The follower of an idle partition has only the keepalive rounds to acknowledge.
         let stall_timeout = (failure_timeout * STALL_TIMEOUT_FACTOR).max(2 * keepalive_interval);
         !view.peers.is_suspected(self.server) && view.turn.now - self.last_advance < stall_timeout
+    }
+
+    /// Returns whether the follower has responded within the delay that a handover tolerates, or else
+    /// copies an image that has not stalled.
+    pub fn is_advancing(&self, turn: &Turn) -> bool {
+        match self.state {
+            FollowerState::Image => !self.has_stalled_image(turn),
+            _ => turn.now - self.last_advance < turn.settings.handover_timeout,
+        }
+    }
+
+    /// Returns whether the follower's image has stopped growing, or if its last failed one had.
+    pub fn has_stalled_image(&self, turn: &Turn) -> bool {
+        let stall = self.get_image().map(|_| turn.now - self.lag.image_advance_time);
+        stall.unwrap_or_default().max(self.lag.previous_image_stall)
+            >= turn.settings.failure_timeout * STALL_TIMEOUT_FACTOR
     }
 
     /// Returns whether the follower could complete a quorum, or take over, with little delay.

@@ -126,6 +126,46 @@ fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary() {
 }
 
 #[test]
+fn move_to_a_target_with_slow_syncs_fails_no_write() {
+    for sync_delay in [150, 250, 400, 800].map(to_millis) {
+        for bytes_per_s in [100_000, 500_000] {
+            let mut migration = create_migration();
+            migration.simulation.set_sync_delay(migration.target, sync_delay);
+            // The move may finish or roll back.
+            move_under_writes(&mut migration, bytes_per_s, to_millis(1000)).ok();
+        }
+    }
+}
+
+#[test]
+fn move_to_a_target_whose_disk_stalls_fails_no_write() {
+    for stall_time in (1..=6).map(Duration::from_secs) {
+        for bytes_per_s in [100_000, 500_000] {
+            let mut migration = create_migration();
+            migration.simulation.set_sync_delay(migration.target, to_millis(400));
+            let ticket = migration.start();
+            let Migration { mut simulation, source, target, .. } = migration;
+            let end_time = simulation.get_time() + stall_time;
+            let before = write_until(&mut simulation, bytes_per_s, |simulation| {
+                simulation.get_time() >= end_time
+            });
+            simulation.set_disk_condition(target, DiskCondition::Stalled);
+            let after = write_until(&mut simulation, bytes_per_s, |simulation| {
+                simulation.has_reply(ticket)
+            });
+            for summary in [before, after] {
+                assert!(
+                    summary.failed_count == 0 && summary.max_latency < to_millis(1000),
+                    "stall_time = {stall_time:?}, bytes_per_s = {bytes_per_s}: {summary:?}"
+                );
+            }
+            simulation.wait_for_planner(ticket).unwrap_err();
+            assert_eq!(simulation.find_primary(PARTITION), Some(source));
+        }
+    }
+}
+
+#[test]
 fn operator_move_behind_a_slow_link_from_the_primary_only_refuses_writes_and_loses_no_copy() {
     let mut migration = create_migration();
     migration.simulation.throttle_link(migration.source, migration.target, LINK_BYTES_PER_S.into());
