@@ -9,11 +9,12 @@ its `on_expire`, or not at all if a scan had built it. A `delete` then subtracte
 **Fix.** Every after-image is counted when it is built. For the rows that 0.2.0 has stored, a backup, a restore and a standby no longer check the length of a stored row,
 and the largest page of a feed takes one change of any length.
 
-`import` still refuses such a row, and names its line. It writes with ordinary transactions, and their limit must hold. A `put` or a `delete` of the row repairs it, and so does shortening its line.
-That stays open (`export_of_oversized_row_cannot_be_imported`). Dropping or cutting the row would lose data. Storing it takes a write that is exempt from the limit, which every `read-write` token could then send,
-and which would break the backups of 0.2.0 again. That was judged on paper and not built. A backup and a restore do carry the row.
+`import` refused such a row, because it writes with ordinary transactions. For a file in the form of an export, it now sets a flag in the `Execute` of a batch that has one. The home then takes `put`s of
+up to 3.5 MiB, the most that placeholders could produce. The flag needs `admin`, so the limit holds for applications, and cluster version 2, because 0.2.0 cannot back up the row. All rows must belong to the home,
+so no `Prepare` or intent holds one, and no peer message or disk record has changed. `--merge` still refuses the row, and a line is still limited to 8 MiB, which only megabytes of control characters exceed.
 
 **Tests.** `deletions_of_other_rows_do_not_hide_a_row_that_binding_would_make_too_large` failed before the fix. `stored_row_above_the_limit_is_kept` and
-`largest_page_takes_one_row_above_the_limit` cover stored rows.
+`largest_page_takes_one_row_above_the_limit` cover stored rows. `only_an_administrator_imports_an_oversized_row_and_only_from_an_export` and
+`oversized_puts_are_exempt_only_from_the_row_limit` cover the import.
 
 **Cost.** The additions in a group that a transaction also scans now count towards its 16 MiB of written rows.

@@ -42,6 +42,7 @@ pub struct Loader {
     client: Client,
     /// If set, batches read their rows instead of executing.
     row_check: Option<RowCheck>,
+    allows_oversized_rows: bool,
     /// Indexed by partition id.
     partitions: Vec<PartitionQueue>,
     batch_bytes: usize,
@@ -76,6 +77,7 @@ impl Loader {
         Ok(Self {
             client,
             row_check: None,
+            allows_oversized_rows: false,
             partitions: vec![PartitionQueue::default(); partition_count],
             batch_bytes: (BUFFER_BYTES / partition_count).min(MAX_BATCH_BYTES),
             running: JoinSet::new(),
@@ -90,6 +92,12 @@ impl Loader {
     /// `row_check` if it exists, and reports an error of that function like one of a batch.
     pub async fn new_dry_run(client: Client, row_check: RowCheck) -> Result<Self, Error> {
         Ok(Self { row_check: Some(row_check), ..Self::new(client).await? })
+    }
+
+    /// Accepts the `put`s of rows that release 0.2.0 has stored above the limit. Each needs the capability `admin`.
+    #[doc(hidden)]
+    pub fn allow_oversized_rows(&mut self) {
+        self.allows_oversized_rows = true;
     }
 
     /// Queues each operation of `operations`, independently of the others. Waits while too many
@@ -163,7 +171,9 @@ impl Loader {
         }
         let queue = &mut self.partitions[index];
         queue.running_count += 1;
-        let (batch, row_hashes) = (mem::take(&mut queue.batch), mem::take(&mut queue.row_hashes));
+        let (mut batch, row_hashes) =
+            (mem::take(&mut queue.batch), mem::take(&mut queue.row_hashes));
+        batch.set_allow_oversized_rows(self.allows_oversized_rows && batch.has_oversized_row());
         self.running_row_hashes.extend(&row_hashes);
         let (client, row_check) = (self.client.clone(), self.row_check);
         self.running.spawn(async move {
@@ -222,7 +232,8 @@ async fn execute_batch(
                 for (index, operation) in batch.iterate().enumerate() {
                     halves[usize::from(index >= split_index)].push(&operation);
                 }
-                for half in &halves {
+                for half in &mut halves {
+                    half.set_allow_oversized_rows(batch.allows_oversized_rows());
                     Box::pin(execute_batch(client, half, row_check)).await?;
                 }
                 return Ok(start.elapsed());

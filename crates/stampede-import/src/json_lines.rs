@@ -14,13 +14,20 @@ pub struct JsonLinesReader<R> {
     line: u64,
     /// `None` before the first row.
     is_export: Option<bool>,
+    allows_oversized_rows: bool,
 }
 
 impl<R: Read> JsonLinesReader<R> {
     /// Creates a reader of UTF-8 text.
     pub fn new(input: R) -> Self {
         let input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
-        Self { input, buffer: Vec::new(), line: 0, is_export: None }
+        Self { input, buffer: Vec::new(), line: 0, is_export: None, allows_oversized_rows: false }
+    }
+
+    /// Sets whether an export may hold the rows that release 0.2.0 has stored above the limit.
+    #[must_use]
+    pub fn with_oversized_rows(self, allows_oversized_rows: bool) -> Self {
+        Self { allows_oversized_rows, ..self }
     }
 
     fn parse_line(&mut self, put: &mut Transaction) -> Result<(), ImportError> {
@@ -48,6 +55,9 @@ impl<R: Read> JsonLinesReader<R> {
                 &on_expire.map_err(|error| ImportError::at_line(self.line, error.message))?,
             );
         }
+        put.set_allow_oversized_rows(
+            self.allows_oversized_rows && self.is_export == Some(true) && put.has_oversized_row(),
+        );
         validate_put(put, self.line)
     }
 }

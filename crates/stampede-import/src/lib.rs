@@ -10,7 +10,7 @@ use std::io;
 pub use encoding_rs::Encoding;
 use stampede_protocol::Transaction;
 use stampede_protocol::limits::MAX_ROW_BYTES;
-use stampede_protocol::operation::is_reserved_table;
+use stampede_protocol::operation::{is_reserved_table, validate_oversized_puts};
 
 pub use self::csv::{ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Notice};
 pub use self::json_lines::JsonLinesReader;
@@ -71,7 +71,12 @@ fn validate_put(put: &Transaction, line: u64) -> Result<(), ImportError> {
             "an import takes no $chosen or $commit_time; write such a map as {\"$map\": ...}";
         return Err(ImportError::at_line(line, message));
     }
-    put.validate().map_err(|error| ImportError::at_line(line, error.message))?;
+    let result = if put.allows_oversized_rows() {
+        validate_oversized_puts(put.as_bytes())
+    } else {
+        put.validate().map(drop)
+    };
+    result.map_err(|error| ImportError::at_line(line, error.message))?;
     if put.iterate().any(|operation| is_reserved_table(operation.table)) {
         return Err(ImportError::at_line(line, "table names that start with `$` are reserved"));
     }

@@ -44,6 +44,7 @@ pub fn read_execute(mut body: &[u8]) -> Option<(u64, Execute<'_>)> {
             Some(_) => return None,
         },
         age_ms: if input.is_empty() { 0 } else { read_integer(input)? },
+        allows_oversized_rows: !input.is_empty() && read_bool(input)?,
     };
     Some((request_id, execute))
 }
@@ -201,6 +202,7 @@ mod tests {
                 deadline: number.checked_sub(127).map(Timestamp),
                 min_timestamp: CommitTimestamp(number / 11),
                 age_ms: number as u32,
+                allows_oversized_rows: number == 128,
                 consistency: if number == 128 {
                     Consistency::Snapshot
                 } else {

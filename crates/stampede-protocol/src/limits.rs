@@ -14,6 +14,9 @@ pub const MAX_TABLE_NAME_BYTES: usize = 255;
 pub const MAX_KEY_BYTES: usize = 1 << 10;
 /// The largest encoded row, in bytes.
 pub const MAX_ROW_BYTES: usize = 1 << 20;
+/// The largest row that release 0.2.0 could store by binding placeholders, and so the largest that an import takes.
+pub const MAX_OVERSIZED_ROW_BYTES: usize =
+    MAX_ROW_BYTES + MAX_PLACEHOLDER_COUNT * PLACEHOLDER_BYTES;
 /// The largest number of operations in one transaction.
 pub const MAX_OPERATION_COUNT: usize = 4096;
 /// The largest encoded size of a transaction's operations, and of its results, in bytes.

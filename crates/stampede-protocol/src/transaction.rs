@@ -157,6 +157,10 @@ pub struct Execute<'a> {
     /// clock. The message may end before this field.
     #[serde(skip_serializing_if = "is_zero", deserialize_with = "read_trailing_field")]
     pub age_ms: u32,
+    /// Whether the operations follow [`validate_oversized_puts`](crate::operation::validate_oversized_puts). That needs
+    /// the capability `admin`, and an `age_ms` above 0, which is otherwise not encoded. The message may end before this field.
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "read_trailing_field")]
+    pub allows_oversized_rows: bool,
 }
 
 impl Execute<'_> {
@@ -178,6 +182,7 @@ impl Execute<'_> {
             consistency,
             min_timestamp,
             age_ms,
+            allows_oversized_rows: self.allows_oversized_rows,
         }
     }
 }

@@ -192,7 +192,11 @@ impl<T> ClientMachine<T> {
         };
         let delay = if transaction.can_write() { queue_delay } else { Duration::ZERO };
         let consistency = transaction.get_consistency();
-        let session = Session { consistency, ..self.start_session(options.timeout, key, delay) };
+        let session = Session {
+            consistency,
+            allows_oversized_rows: transaction.allows_oversized_rows(),
+            ..self.start_session(options.timeout, key, delay)
+        };
         if session.deadline <= self.executor.now && transaction.can_write() {
             let message = "the timeout passed before the transaction was sent";
             return self.reject_transaction(token, Error::new(ErrorCode::Timeout, message));
@@ -448,6 +452,7 @@ impl<T> ClientMachine<T> {
             is_interactive: false,
             is_download: false,
             consistency: Consistency::Strict,
+            allows_oversized_rows: false,
             call: self.current_call,
         }
     }

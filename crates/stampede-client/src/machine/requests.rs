@@ -93,6 +93,7 @@ pub(super) struct Session {
     /// Whether the deadline moves while the request's link is in the middle of a response.
     pub is_download: bool,
     pub consistency: Consistency,
+    pub allows_oversized_rows: bool,
     /// `None` if the transaction cannot be cancelled.
     pub call: Option<CallId>,
 }

@@ -77,6 +77,7 @@ pub struct Transaction {
     can_write: bool,
     consistency: Consistency,
     retains_results: bool,
+    allows_oversized_rows: bool,
     /// By operation index. They are not encoded.
     labels: BTreeMap<u32, String>,
 }
@@ -100,6 +101,7 @@ impl Transaction {
         self.can_write = false;
         self.consistency = Consistency::Strict;
         self.retains_results = false;
+        self.allows_oversized_rows = false;
         if !self.labels.is_empty() {
             self.labels.clear();
         }
@@ -126,6 +128,25 @@ impl Transaction {
     #[inline]
     pub fn can_write(&self) -> bool {
         self.can_write
+    }
+
+    /// Sets [`Execute::allows_oversized_rows`](crate::transaction::Execute::allows_oversized_rows), for an import.
+    #[doc(hidden)]
+    pub fn set_allow_oversized_rows(&mut self, allows_oversized_rows: bool) {
+        self.allows_oversized_rows = allows_oversized_rows;
+    }
+
+    /// Returns the argument of [`Self::set_allow_oversized_rows`].
+    #[doc(hidden)]
+    pub fn allows_oversized_rows(&self) -> bool {
+        self.allows_oversized_rows
+    }
+
+    /// Returns whether an operation has a row above [`MAX_ROW_BYTES`](crate::limits::MAX_ROW_BYTES).
+    #[doc(hidden)]
+    pub fn has_oversized_row(&self) -> bool {
+        let mut rows = self.iterate().filter_map(|operation| operation.get_row());
+        rows.any(|row| row.as_bytes().len() > crate::limits::MAX_ROW_BYTES)
     }
 
     /// Sets the read level. A transaction that can write fails with any but [`Consistency::Strict`].

@@ -22,7 +22,7 @@ pub use scan::{Scan, ScanRef};
 pub(crate) use validate::validate_nested_row;
 pub use validate::{
     TransactionSummary, validate_logged_operations, validate_operations, validate_operations_with,
-    validate_placeholders, validate_row, validate_stored_on_expire,
+    validate_oversized_puts, validate_placeholders, validate_row, validate_stored_on_expire,
 };
 
 use self::options::{FIRST_OF_FLAG, KIND_MASK, split_option_slices};

@@ -93,6 +93,23 @@ pub fn validate_operations_with(
     Ok(summary)
 }
 
+/// Like [`validate_operations`] for `put`s without placeholders, whose rows may have [`MAX_OVERSIZED_ROW_BYTES`].
+pub fn validate_oversized_puts(operations: &[u8]) -> Result<(), Error> {
+    validate_operations_with(operations, |_| false)?;
+    let validate_put = |put: &Operation| {
+        if put.kind != OperationKind::Put || put.has_placeholders() {
+            return Err(create_invalid_error("oversized rows require puts without placeholders"));
+        }
+        check_user_table(put.table)?;
+        check_length("row", put.body.len(), MAX_OVERSIZED_ROW_BYTES)?;
+        validate_row(put.body)?;
+        validate_selected_operation(&Operation { body: &[], ..*put })
+    };
+    (0..).zip(iterate_operations(operations)).try_for_each(|(index, put)| {
+        validate_put(&put).map_err(|error| error.with_operation_index(index))
+    })
+}
+
 /// Checks the encoding of the `operations` of a stored intent. Earlier releases logged any operation
 /// on a reserved table. A scan may have a limit of 0, and longer bounds than its client sent.
 pub fn validate_logged_operations(mut operations: &[u8]) -> Result<(), Error> {
@@ -159,9 +176,14 @@ fn validate_with_options(
             "first_of sort keys",
         )?;
     }
-    if !is_selected {
-        return Ok(alternative_count);
+    if is_selected {
+        validate_selected_operation(operation)?;
     }
+    Ok(alternative_count)
+}
+
+/// Checks `operation` with its options.
+fn validate_selected_operation(operation: &Operation) -> Result<(), Error> {
     if operation.kind.is_read() || operation.kind.is_range() {
         return Err(create_argument_error(operation.kind, "options"));
     }
@@ -189,7 +211,7 @@ fn validate_with_options(
     } else {
         validate_operation::<false>(operation, 1)?;
     }
-    check_reserved_table(operation).map(|()| alternative_count)
+    check_reserved_table(operation)
 }
 
 fn validate_first_of(operation: &Operation) -> Result<(), Error> {

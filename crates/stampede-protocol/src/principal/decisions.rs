@@ -126,6 +126,8 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
             timeout_ms: _,
             deadline: _,
             consistency: _,
+            // The home demands the capability `admin` for it.
+            allows_oversized_rows: _,
             operations,
         }) => decide_operations(operations, id.is_some() || reservation.is_some()),
         // `can_prepare_directly` bounds the priority, and the home counts only a vote on its own operations (R16).

@@ -2,6 +2,7 @@
 
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::limits::*;
+use stampede_protocol::operation::validate_oversized_puts;
 use stampede_protocol::{Row, Scan, Transaction, Value};
 
 const KEY: (&str, &str) = ("table", "key");
@@ -117,4 +118,28 @@ fn longest_idempotency_key_does_not_count_as_an_operation() {
     let row = Row::new().with("digest", vec![0_u8; 16]);
     transaction.insert(("$keys", &name, &name), &row).set_ttl_ms(MAX_TTL_MS);
     transaction.validate().unwrap();
+}
+
+#[test]
+fn oversized_puts_are_exempt_only_from_the_row_limit() {
+    let create_put = |table: &str, key: &str, text_bytes: usize| {
+        let mut put = Transaction::new();
+        put.put((table, key), &Row::new().with("text", &*"x".repeat(text_bytes)));
+        put
+    };
+    let valid = create_put("pages", "a", MAX_OVERSIZED_ROW_BYTES - 100);
+    assert!(valid.has_oversized_row() && valid.validate().is_err());
+    assert_eq!(validate_oversized_puts(valid.as_bytes()), Ok(()));
+    let mut with_deletion = valid.clone();
+    with_deletion.delete(("pages", "b"));
+    for invalid in [
+        with_deletion,
+        create_put("pages", "a", MAX_OVERSIZED_ROW_BYTES),
+        create_put("pages", &"a".repeat(2000), MAX_ROW_BYTES),
+        create_put("$keys", "a", MAX_ROW_BYTES),
+        Transaction::new(),
+    ] {
+        assert!(validate_oversized_puts(invalid.as_bytes()).is_err());
+    }
+    assert!(validate_oversized_puts(&valid.as_bytes()[..MAX_ROW_BYTES]).is_err());
 }

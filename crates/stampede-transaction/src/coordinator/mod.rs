@@ -9,6 +9,7 @@ mod decision;
 mod deferred;
 mod early;
 mod ordered_failure;
+mod oversized_rows;
 mod peer_clocks;
 mod plan;
 mod reads;
@@ -188,7 +189,14 @@ impl Coordinator {
         let is_split =
             direct_attempt.is_some() && operations.len() <= DirectPrepare::MAX_OPERATION_BYTES;
         let mut runs = Runs::new(is_split.then_some(context.service.partition));
-        match (runs.read_operations(operations, context.get_partition_count())?, id) {
+        let can_write = if execute.allows_oversized_rows {
+            oversized_rows::check_request(context, caller, operations)?;
+            runs = Runs::from_local_writes(context.service.partition, operations.len());
+            true
+        } else {
+            runs.read_operations(operations, context.get_partition_count())?
+        };
+        match (can_write, id) {
             (true, None) => {
                 let message = "a transaction that can write needs a transaction id";
                 return Err(Error::new(ErrorCode::InvalidRequest, message));

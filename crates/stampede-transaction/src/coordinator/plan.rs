@@ -41,6 +41,12 @@ impl Runs {
         Self { runs: SmallVec::new(), validated_partition, has_placeholders: false }
     }
 
+    /// Returns the one run of validated writes of `byte_count` bytes, which all belong to `home`.
+    pub fn from_local_writes(home: PartitionId, byte_count: usize) -> Self {
+        let run = Share { partition: home, has_writes: true, bytes: 0..byte_count as u32 };
+        Self { runs: smallvec::smallvec![run], ..Self::new(None) }
+    }
+
     /// Validates `operations` and finds their runs. Returns whether any of them can write.
     #[inline]
     pub fn read_operations(

@@ -285,7 +285,8 @@ impl<C> Executor<C> {
                     }),
                     min_timestamp: self.max_timestamp,
                     consistency: session.consistency,
-                    age_ms,
+                    age_ms: age_ms.max(session.allows_oversized_rows.into()),
+                    allows_oversized_rows: session.allows_oversized_rows,
                 };
                 // A later copy repeats the attempt, so that another primary frees its intents at once.
                 // A read needs no intents, unless it validates the reads of an interactive transaction.

@@ -123,6 +123,7 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
         check_rows(&source, comparison, &mut deferred_rows).await.context("no row was written")?;
     if let Some(client) = client {
         let mut loader = Loader::new(client.clone()).await?;
+        loader.allow_oversized_rows();
         let result =
             load_rows(source, mode, deferred_rows, !arguments.keep_keys, &client, &mut loader)
                 .await;
@@ -307,6 +308,8 @@ struct RowSource {
     encoding: Option<&'static Encoding>,
     /// `None` for JSON Lines.
     schema: Option<CsvSchema>,
+    /// A merge is an `update`, which cannot write such a row.
+    allows_oversized_rows: bool,
 }
 
 impl RowSource {
@@ -336,6 +339,7 @@ impl RowSource {
             is_export: OnceLock::new(),
             encoding: arguments.encoding,
             schema: None,
+            allows_oversized_rows: !arguments.merge,
         };
         if let Some(options) = csv_options {
             source.infer_schema(options).context("no row was written")?;
@@ -374,7 +378,9 @@ impl RowSource {
         let input = self.open_text(bar)?;
         let mut reader: Box<dyn RowReader> = match &self.schema {
             Some(schema) => Box::new(CsvReader::new(input, schema).map_err(convert_error)?),
-            None => Box::new(JsonLinesReader::new(input)),
+            None => Box::new(
+                JsonLinesReader::new(input).with_oversized_rows(self.allows_oversized_rows),
+            ),
         };
         let mut put = Transaction::new();
         while let Some(line) = reader.read_row(&mut put).map_err(convert_error)? {

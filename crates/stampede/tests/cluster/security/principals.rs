@@ -25,6 +25,7 @@ fn create_principals_file() -> String {
 fn get_token(cluster: &TestCluster, principal: &str) -> String {
     match principal {
         "admin" => cluster.get_credentials().unwrap().get_token(AccessLevel::Admin),
+        "read-write" => cluster.get_credentials().unwrap().get_token(AccessLevel::ReadWrite),
         _ => format!("RANDOM-TOKEN-OF-{}", principal.to_uppercase()),
     }
 }
@@ -279,4 +280,33 @@ async fn import_of_holds_needs_no_read() {
     let import = ["import", path.to_str().unwrap(), "--keep-keys"];
     wait_until("the import succeeds", async || run_as(&cluster, "importer", &import).await.is_ok())
         .await;
+}
+
+#[tokio::test]
+async fn only_an_administrator_imports_an_oversized_row_and_only_from_an_export() {
+    let cluster = start_cluster().await;
+    let path = cluster.get_options().get_credentials_directory().join("rows.jsonl");
+    let import = ["import", path.to_str().unwrap(), "--keep-keys"];
+    let row = json!({"text": "x".repeat(1700 << 10)});
+    fs::write(&path, json!({"table": "pages", "key": "a", "row": row}).to_string()).unwrap();
+    assert!(run_as(&cluster, "admin", &import).await.unwrap_err().contains("line 1: row of"));
+
+    let update = json!({"op": "update", "table": "stock", "key": "b", "add": {"available": 1}});
+    let expiry = format!(r#","ttl_ms":600000,"on_expire":[{update}]"#);
+    let lines =
+        [("stock", "b", &json!({}), ""), ("pages", "a", &row, ""), ("pages", "b", &row, &expiry)];
+    let export = lines.map(|(table, key, row, expiry)| {
+        format!(r#"{{"table":"{table}","key":"{key}","sort_key":"","row":{row}{expiry}}}"#)
+    });
+    fs::write(&path, export.join("\n")).unwrap();
+    let merge = [&import[..], &["--merge"]].concat();
+    assert!(run_as(&cluster, "admin", &merge).await.unwrap_err().contains("line 2: row of"));
+    let error = run_as(&cluster, "read-write", &import).await.unwrap_err();
+    assert!(error.contains("admin for importing a row above 1 MiB"), "{error}");
+    assert_eq!(run_as(&cluster, "admin", &["get", "pages", "a"]).await.unwrap(), "null\n");
+    run_as(&cluster, "admin", &import).await.unwrap();
+    for key in ["a", "b"] {
+        let stored = run_as(&cluster, "admin", &["get", "pages", key]).await.unwrap();
+        assert!(serde_json::from_str::<serde_json::Value>(&stored).unwrap() == row, "key={key}");
+    }
 }
