@@ -22,3 +22,9 @@ A cluster whose notices are later still, or that has no working relay, gets no n
 
 A model tester failed one link in an upgraded cluster at version 1, and a promoted standby then lacked all 237 later orders. Relays and the record of primaries need version 2, but the fallback was gone at either version.
 Below version 2 a partition now lists no cuts, so a capture behaves as in 0.2.0, and the fix of the order waits for `upgrade finalize`. Test: `capture_advances_beside_a_failed_link_before_an_upgrade_is_finalized`.
+
+## A regression beside one slow link
+
+The same tester delayed one direction of one link by 200 ms. Its ends chose different members, because it was slower than any wait, but not failed, and so had no relays. A promoted standby lacked the orders of 25 s.
+At the longest period, a server with up to 128 peers now relays every notice through two of them. The sender may never have measured that link, so it cannot choose. That makes five times as many notices, at the lowest rate of cuts.
+Test: `capture_gets_certified_cuts_beside_a_link_that_is_slower_than_any_wait`.

@@ -29,6 +29,8 @@ const TURN_DURATION_DECAY: f32 = 0.95;
 const RELAY_COUNT: usize = 2;
 /// Their number while cuts have the longest period, as for a capture that finds none.
 const MAX_RELAY_COUNT: usize = 8;
+/// With up to this many peers, the notices of such cuts are relayed to reachable servers too, whose link may be slow.
+const MAX_RELAYED_PEER_COUNT: usize = 128;
 
 /// One worker's share in the cuts of its server. Whichever worker first sees that a step is due takes it.
 #[derive(Default)]
@@ -133,9 +135,20 @@ impl CutDriver {
             // Without relays the ends of a failed link would choose different members, and no cut would be certified.
             let relays = self.peers.iter().filter(|&&id| !peers.is_unreachable(id));
             let is_longest = turn.cut_status.period == MAX_CUT_PERIOD;
-            let relay_count = if is_longest { MAX_RELAY_COUNT } else { RELAY_COUNT };
-            for &target in view.routing.servers.keys().filter(|&&id| peers.is_unreachable(id)) {
-                for &relay in relays.clone().take(relay_count) {
+            let targets = view.routing.servers.keys().filter(|&&id| id != turn.member.server);
+            for &target in targets {
+                let (relay_count, last_skipped) = match (peers.is_unreachable(target), is_longest) {
+                    (true, true) => (MAX_RELAY_COUNT, None),
+                    (true, false) => (RELAY_COUNT, None),
+                    // Each target has other relays, which spreads this traffic.
+                    (false, true) if self.peers.len() <= MAX_RELAYED_PEER_COUNT => {
+                        (RELAY_COUNT, Some(target))
+                    }
+                    (false, _) => continue,
+                };
+                let later = relays.clone().filter(|&&id| Some(id) > last_skipped);
+                let earlier = relays.clone().filter(|&&id| Some(id) < last_skipped);
+                for &relay in later.chain(earlier).take(relay_count) {
                     for &notice in &self.notices {
                         let message = PeerMessage::RelayedCut(turn.member, target, notice);
                         outbox.send_immediately(relay, &message);

@@ -136,3 +136,26 @@ fn capture_gets_certified_cuts_beside_a_slow_link_that_no_server_measures() {
     assert!(alternate_commits(&mut simulation, &mut capture, to_millis(3000)) > 0);
     assert_real_time_order(&capture);
 }
+
+#[test]
+fn capture_gets_certified_cuts_beside_a_link_that_is_slower_than_any_wait() {
+    for (delay_ms, is_one_way) in
+        [(150, true), (200, true), (300, true), (160, false), (230, false)]
+    {
+        let (mut simulation, fast_server) = create_skewed_cluster(2, 6);
+        let mut capture = start_capture(&mut simulation);
+        let other_server = simulation.find_primary(PARTICIPANT).unwrap();
+        simulation.delay_link(fast_server, other_server, to_millis(delay_ms));
+        simulation.delay_link(
+            other_server,
+            fast_server,
+            to_millis(delay_ms * u64::from(!is_one_way)),
+        );
+        alternate_commits(&mut simulation, &mut capture, to_millis(1000));
+        for _ in 0..2 {
+            let cut_count = alternate_commits(&mut simulation, &mut capture, to_millis(3000));
+            assert!(cut_count > 0, "delay_ms={delay_ms}, is_one_way={is_one_way}");
+        }
+        assert_real_time_order(&capture);
+    }
+}
