@@ -67,6 +67,8 @@ pub struct Primary {
     is_clock_due: bool,
     /// The last entry that was handed to the disk and the followers. Later ones await a round.
     submitted_index: LogIndex,
+    /// The round of the last notice of removal. An acknowledgement up to it may be that of a deleted copy (R4).
+    removal_round: u64,
     /// What a quorum has acknowledged, once that includes the barrier.
     completed: Quorum,
     gate: OutputGate,
@@ -94,6 +96,7 @@ impl Primary {
             is_clock_due: false,
             barrier_index: LogIndex::MAX,
             submitted_index: copy.log.get_last_index(),
+            removal_round: 0,
             completed: Quorum::default(),
             gate: OutputGate::default(),
             tracker: ProgressTracker::default(),
@@ -323,7 +326,9 @@ impl Primary {
             self.record_durable_index(index, copy.get_partition(), context);
         } else if let Some(follower) = self.tracker.find_member_mut(sender) {
             follower.record_acknowledgement(round, index, now);
-        } else if let Some(follower) = self.tracker.record_response(sender, now) {
+        } else if round > self.removal_round
+            && let Some(follower) = self.tracker.record_response(sender, now)
+        {
             follower.record_acknowledgement(round, index, now);
             self.is_steady = false;
         }
@@ -394,6 +399,7 @@ impl Primary {
     fn send_removal(&mut self, member: Member, copy: &LocalCopy, context: &Context<'_>) {
         // The notice is held, so the position is committed and the primary current when it leaves.
         let (position, round) = (copy.log.get_last_position(), self.schedule.get_round());
+        self.removal_round = round;
         let configuration_index = (copy.log.get_configurations().last().map(|(index, _)| *index))
             .filter(|_| context.cluster.cluster_version >= ClusterVersion::SECOND);
         let notice = ReplicationMessage::Removed { member, position, round, configuration_index };

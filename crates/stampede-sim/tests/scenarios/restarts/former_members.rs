@@ -162,6 +162,43 @@ fn power_cut_while_a_restarted_server_joins_needs_no_operator() {
 }
 
 #[test]
+fn late_acknowledgement_of_a_removed_copy_makes_its_server_no_member() {
+    let mut options = Options::new(1, 4);
+    options.settings.repair_delay = to_millis(10);
+    let mut simulation = create_cluster(options);
+    let ([removed, follower, _], target) =
+        (simulation.get_members(HOME), simulation.find_spare_server(HOME));
+    let append_count = std::rc::Rc::new(std::cell::Cell::new(0));
+    let (filter_count, mut is_known) = (append_count.clone(), false);
+    simulation.set_filter(move |message| {
+        let route = (message.source, message.destination);
+        let is_append = matches!(message.body, Body::Append(_)) && message.partition == HOME;
+        if is_append && route == (target.into(), removed.into()) {
+            filter_count.set(filter_count.get() + 1);
+        }
+        match message.body {
+            _ if route != (removed.into(), target.into()) => Verdict::Deliver,
+            // The first one tells the new primary to which process it sends its notice of removal.
+            Body::Acknowledge(_) if std::mem::replace(&mut is_known, filter_count.get() > 0) => {
+                Verdict::Hold
+            }
+            Body::Peer(PeerMessage::Replication(ReplicationMessage::Reject(_))) => Verdict::Drop,
+            _ => Verdict::Deliver,
+        }
+    });
+    let count = simulation.count_marks("replica removed");
+    simulation.start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target });
+    assert!(simulation.run_until_marked(FAILOVER_LIMIT, "replica removed", count));
+    simulation.kill_server(follower);
+    append_count.set(0);
+    simulation.wait_until("the repair has a learner", |_| append_count.get() > 0);
+    simulation.release_held_messages();
+    simulation.run_for(to_millis(10));
+    let configuration = simulation.get_replica_status(target, HOME).unwrap().configuration.unwrap();
+    assert!(!configuration.has_server(removed), "a member has no copy: {configuration:?}");
+}
+
+#[test]
 fn late_notice_of_removal_leaves_a_learner_its_new_copy() {
     let mut simulation = create_cluster(Options::new(1, 4));
     let ([primary, ..], target) =
