@@ -69,8 +69,18 @@ at least one era above the known log. It takes the ordinary skip if the log is o
 **Cost.** The successor of a reopened source has the time since the unfence as its margin, instead of 2^43 indexes. It reuses versions if it lacks over 2^22 entries of a partition, and most clocks are so far behind
 that the version clock points into those. A command of 0.2.0 still skips, so a later unfence stays below its successor.
 
-**Remains.** The first unfence after a lossy recovery of a cluster that was never restored skips 2^44 more, so a copy from before that recovery continues below it
-(`restore_continues_above_a_later_lossy_recovery_and_forced_unfence`). Giving every first restore that skip would order them, but then any later restore by a command of 0.2.0 would be lower.
+## A copy from before a lossy recovery continued lower
+
+**Found by** a model tester of recoveries, who restored a backup from after a lossy recovery, and then one from before it. The second cluster's versions were 1.8e13 lower. A forced unfence in place of the first restore did the same.
+
+**Cause.** Only a log that showed the recovery got the offset of 2^44, and an earlier copy cannot show it.
+
+**Fix.** Every continuation of a log that was never restored gets that offset.
+
+**Tests.** `restore_continues_above_a_later_lossy_recovery_and_forced_unfence`, `versions_rise_through_any_sequence_of_forced_unfences_and_successors` with up to twelve lossy recoveries,
+and `versions_stay_exact_in_json_through_a_chain_of_400_restores`.
+
+**Cost.** Each chain uses up the versions of two more restores, once. A later restore of the same source by a command of 0.2.0 is always lower.
 
 ## A fence ended an interrupted promotion
 

@@ -34,8 +34,6 @@ const LOSSY_SKIPPED_COUNT: u64 = 1 << 39;
 /// The entries of 2.8 years, or seven lossy recoveries. Through a chain of 400 restores, versions stay
 /// below 2^53, so that every JSON parser reads them exactly.
 const RESTORE_SKIPPED_COUNT: u64 = 1 << 43;
-/// Only a log that has skipped to a clock is above this, which is the year 2005.
-const MIN_CLOCK_US: u64 = 1 << 50;
 /// Exceeds the lead of a log over the wall clock after twelve lossy recoveries.
 const RECOVERED_CLOCK_OFFSET: u64 = 1 << 44;
 /// Separates commands whose clocks show the same time.
@@ -142,10 +140,9 @@ pub fn choose_first_index(
     unix_time: Duration,
     rng: &mut impl Rng,
 ) -> LogIndex {
-    // A lossy recovery puts a log that was never restored ahead of the wall clock, so it needs a later version clock.
-    let is_recovered = version_clock_offset == 0 && known_index >= MIN_CLOCK_US;
-    let min_index =
-        if is_recovered { read_version_clock(RECOVERED_CLOCK_OFFSET, unix_time) } else { 0 };
+    // A lossy recovery, before or after the backup, puts a log that was never restored ahead of the wall clock.
+    let min_offset =
+        if version_clock_offset == 0 { RECOVERED_CLOCK_OFFSET } else { version_clock_offset };
     // A version clock orders the restores of all backups of its cluster. If the log has none, or is ahead of it,
     // the age of the backup orders the restores of this one.
     let is_below_clock = version_clock_offset != 0
@@ -155,10 +152,7 @@ pub fn choose_first_index(
     let base_index =
         known_index.saturating_add(if is_below_clock { 0 } else { age_us % MAX_BACKUP_AGE_US });
     let skipped_count = RESTORE_SKIPPED_COUNT + rng.random_range(0..MAX_CLOCK_JITTER_US);
-    base_index
-        .max(read_version_clock(version_clock_offset, unix_time))
-        .max(min_index)
-        .saturating_add(skipped_count)
+    base_index.max(read_version_clock(min_offset, unix_time)).saturating_add(skipped_count)
 }
 
 /// Returns the offset of the version clock that shows `first_index` at `unix_time`.
@@ -341,6 +335,22 @@ mod tests {
                 choose_first_index(known_index, 0, backup_time, unix_time, rng)
             });
             assert!(second_index > first_index + 700_000, "backup_time {backup_time:?}");
+        }
+    }
+
+    #[test]
+    fn versions_stay_exact_in_json_through_a_chain_of_400_restores() {
+        // A log that is ahead of its version clock skips the most.
+        for clock_lead in [0, 1] {
+            let (mut index, mut offset, mut now) = (50, 0, BACKUP_TIME);
+            let rng = &mut SmallRng::seed_from_u64(1);
+            for _ in 0..400 {
+                let backup_time = now;
+                now += Duration::from_hours(7 * 24);
+                index = choose_first_index(index + clock_lead, offset, backup_time, now, rng);
+                offset = compute_version_clock_offset(index, now);
+            }
+            assert!(index < 1 << 53, "clock_lead {clock_lead}, index {index}");
         }
     }
 

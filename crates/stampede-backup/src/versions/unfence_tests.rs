@@ -42,7 +42,8 @@ impl State {
     }
 }
 
-/// Each step continues the cluster, or starts a successor from any of its earlier states.
+/// Each step continues the cluster, or starts a successor from any of its earlier states. A cluster that was never
+/// restored first has up to twelve lossy recoveries.
 #[test]
 fn versions_rise_through_any_sequence_of_forced_unfences_and_successors() {
     for seed in 0..200 {
@@ -52,8 +53,15 @@ fn versions_rise_through_any_sequence_of_forced_unfences_and_successors() {
             source = source.continue_at(START_TIME - DATA_LOSS_INTERVAL, rng);
             source.metadata.source_clusters = vec![ClusterId(2)];
         }
-        let (mut now, mut max_index) = (START_TIME, source.last_index);
-        let (mut copies, mut has_successor) = (vec![source.clone()], false);
+        let (mut now, mut copies, mut has_successor) = (START_TIME, vec![source.clone()], false);
+        if source.metadata.version_clock_offset == 0 {
+            for _ in 0..rng.random_range(0..=12) {
+                source.recover_at(now, rng);
+                now += DATA_LOSS_INTERVAL + Duration::from_secs((1 << rng.random_range(0..20)) - 1);
+                copies.push(source.clone());
+            }
+        }
+        let mut max_index = source.last_index;
         for step in 0..100 {
             let action = rng.random_range(0..4);
             let is_promotion = action == 0;
@@ -97,7 +105,6 @@ fn continuation_of_a_reopened_log_skips_an_era_with_every_clock() {
 
 /// See `journal/forced-unfence-hid-lost-commits.md`.
 #[test]
-#[should_panic(expected = "the restore is below the source")]
 fn restore_continues_above_a_later_lossy_recovery_and_forced_unfence() {
     let rng = &mut SmallRng::seed_from_u64(1);
     let (backup, mut source) = (State::new(), State::new());
