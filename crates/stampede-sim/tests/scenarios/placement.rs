@@ -279,22 +279,28 @@ fn joining_server_is_filled_and_drained_server_is_emptied() {
 fn server_at_its_memory_limit_gives_up_a_large_copy() {
     let mut simulation = create_cluster(4, 1, 4);
     let [_, full, _] = simulation.get_members(PartitionId(0));
+    let initial_members = Vec::from_iter(
+        simulation.list_partitions().into_iter().map(|id| (id, simulation.get_members(id))),
+    );
     simulation.load_rows(PartitionId(0), 40, 100_000);
     simulation.set_out_of_memory(full, true);
     // A move of the only large partition would just fill another server as much.
     simulation.run_for(Duration::from_secs(2));
     assert!(simulation.get_members(PartitionId(0)).contains(&full));
 
-    // That server has given its small copies away, so a new cluster has those that grow.
-    let mut simulation = create_cluster(4, 1, 4);
-    let [_, full, _] = simulation.get_members(PartitionId(0));
-    simulation.load_rows(PartitionId(0), 40, 100_000);
-    let added = simulation.add_server(1);
+    // That server has given small copies away. It recovers, gets them back, and is then full a second time.
+    simulation.set_out_of_memory(full, false);
     simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
-    simulation
-        .list_partitions()
-        .into_iter()
-        .for_each(|partition| simulation.load_rows(partition, 40, 100_000));
+    simulation.run_for(Duration::from_secs(2));
+    for (partition, [primary, first, second]) in initial_members {
+        if [primary, first, second].contains(&full)
+            && !simulation.get_members(partition).contains(&full)
+        {
+            simulation.move_copies(partition, &[first, second, primary]);
+        }
+        simulation.load_rows(partition, 40, 100_000);
+    }
+    let added = simulation.add_server(1);
     simulation.run_for(Duration::from_secs(2));
     let copy_count = count_replicas(&simulation, full).1;
     simulation.set_out_of_memory(full, true);
