@@ -47,3 +47,15 @@ a partition, and prints each clock. Ignoring the clock would be wrong when it is
 `clock_that_two_servers_have_adopted_counts_once_for_the_floor_of_a_command` now expects the refusal, and then checks the same floor. In `lost_uuid_never_commits_after_a_promotion_with_slow_clocks_...`, the clocks now fall behind after the command has read them.
 
 **Cost.** A restore, promotion, recovery or import waits for an operator to correct the clocks if only two servers answer and they differ by over 6 s, or if most are behind the data's last commit. A correct command used to decide both cases.
+
+## A refusal for the clocks began the promotion
+
+**Found by** a model reviewer of that fix. `promote` read the clocks only after it had frozen the standby. Its refusal ended the following, and the repetition skipped the check of the source. If the operator
+had started the source again in between, both clusters accepted writes. A refused `switchover` left the source fenced and claimed.
+
+**Fix.** Both commands also check the clocks before their first change.
+
+**Tests.** `repetition_of_a_promotion_that_was_refused_for_its_clocks_checks_the_source`, `commands_that_are_refused_for_their_clocks_do_not_fence_or_claim_the_source` and
+`lost_uuid_never_commits_after_a_promotion_with_slow_clocks_before_the_opening`.
+
+**Cost.** A server of the standby that does not answer delays the command by one more second. Clocks that go wrong during the command still interrupt it.

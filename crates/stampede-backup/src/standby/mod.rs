@@ -70,6 +70,12 @@ pub enum StandbyError {
         /// The cluster at the addresses of the source.
         found: ClusterId,
     },
+    /// The addresses of the source are wrong, so the source was not checked.
+    #[error(
+        "cluster {0} at the addresses of the source shares no history with it; pass the source's addresses as \
+         --source, or pass --force if the source has stopped for good"
+    )]
+    UnrelatedSource(ClusterId),
     /// A later process has claimed the standby.
     #[error("another process has taken over the standby")]
     Superseded,

@@ -22,7 +22,11 @@ pub async fn promote_standby(
     let mut roles = ClusterRoles::fetch_roles(client).await?;
     let source = roles.find_source().ok_or(StandbyError::NotAStandby)?;
     // A standby without a cut must go on following.
-    roles.fetch_last_cut(client).await?.ok_or(StandbyError::NoCut)?;
+    let last_cut = roles.fetch_last_cut(client).await?.ok_or(StandbyError::NoCut)?;
+    // A switchover has checked the clocks before its fence.
+    if fence.is_none() && !roles.has_promotion_begun() {
+        check_clocks(client, last_cut).await?;
+    }
     roles = call_partitions(client, &StandbyRequest::Freeze).await?;
     let cut = roles.find_last_cut().ok_or(StandbyError::NoCut)?;
     let states = roles.iterate_roles().filter_map(Role::get_standby);
@@ -52,6 +56,16 @@ pub async fn promote_standby(
         finish_new_lineage(client, &partitions, Duration::from_micros(cut.to_unix_us())).await?;
     }
     Ok(Promotion { source, cut, is_lossless, is_complete: true })
+}
+
+/// Fails if the clocks of `standby` could not open it at `cut`. It precedes the first change of a command, because
+/// the repetition of a promotion that has begun does not check the source.
+pub(super) async fn check_clocks(
+    standby: &Client,
+    cut: CommitTimestamp,
+) -> Result<(), StandbyError> {
+    fetch_median_time(standby, Duration::from_micros(cut.to_unix_us())).await?;
+    Ok(())
 }
 
 /// Opens those partitions of `roles` that are settled at `cut`.

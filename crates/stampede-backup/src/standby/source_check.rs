@@ -14,6 +14,7 @@ use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionResponse;
 
 use super::fence::{check_successor, claim_fence, supports_claims};
+use super::promote::check_clocks;
 use super::{ClusterRoles, StandbyError, call_partition, has_promotion_begun};
 use crate::cluster::run_with_timeout;
 use crate::error::create_response_error;
@@ -97,11 +98,17 @@ pub async fn check_source_for_promotion(
     if let Some(other) = roles.find_other_source_successor(successor) {
         return Err(StandbyError::FenceClaimed(other));
     }
-    let (inspection, is_advancing) =
-        tokio::join!(inspect_source(standby, source), is_cut_advancing(standby, cut));
+    let mut ancestors = roles.0[0].source_metadata.source_clusters.clone();
+    ancestors.push(source_id);
+    let (inspection, is_advancing, clock_check) = tokio::join!(
+        inspect_source(standby, source, &ancestors),
+        is_cut_advancing(standby, cut),
+        check_clocks(standby, cut)
+    );
     let (found_id, mut reports) = inspection?;
     check_successor(reports.iter().flatten(), found_id.unwrap_or(source_id), successor)?;
     check_fenced(&reports)?;
+    clock_check?;
     if found_id != Some(source_id) {
         // The fence of a cluster that has replaced the source proves nothing about the source.
         claim_reported_fences(source.filter(|_| is_source_stopped), &reports, successor).await?;
@@ -121,10 +128,11 @@ pub async fn check_source_for_retirement(
     client: &Client,
     source: Option<&Client>,
 ) -> Result<SourceState, StandbyError> {
-    if fetch_source_clusters(client).await?.is_empty() {
+    let ancestors = fetch_source_clusters(client).await?;
+    if ancestors.is_empty() {
         return Ok(SourceState::Irrelevant);
     }
-    let (_, reports) = inspect_source(client, source).await?;
+    let (_, reports) = inspect_source(client, source, &ancestors).await?;
     check_fenced(&reports)?;
     // A server of the source runs, so an unavailable partition may return.
     if let Some(index) = reports.iter().position(Option::is_none) {
@@ -138,10 +146,11 @@ pub async fn check_source_for_retirement(
 
 /// Returns the cluster at the addresses of `source`, and the report of each of its partitions that answers in time.
 /// It may be another successor of the source. The result is empty for the cluster of `client` and for a standby.
-/// The timers are those of `client`.
+/// It fails for a cluster that neither is one of `ancestors` nor descends from one. The timers are those of `client`.
 async fn inspect_source(
     client: &Client,
     source: Option<&Client>,
+    ancestors: &[ClusterId],
 ) -> Result<(Option<ClusterId>, Vec<Option<RoleReport>>), StandbyError> {
     let Some(source) = source else { return Ok(Default::default()) };
     let own_id = client.get_cluster_id().await?;
@@ -167,7 +176,24 @@ async fn inspect_source(
         !has_promotion_begun(&report.role) && report.role.get_standby().is_some()
     };
     let is_standby = reports.iter().all(|report| report.as_ref().is_some_and(is_following));
-    Ok(if is_standby { Default::default() } else { (Some(id), reports) })
+    if is_standby {
+        return Ok(Default::default());
+    }
+    let first_report =
+        (reports.iter().zip(0..)).find_map(|(report, index)| Some((report.as_ref()?, index)));
+    if let Some((report, index)) = first_report.filter(|_| !ancestors.contains(&id)) {
+        let clusters = match report.role.get_standby() {
+            // Only the opening of a promoted partition records its source.
+            Some(state) => {
+                [&report.source_metadata.source_clusters[..], &[state.claim.source]].concat()
+            }
+            None => fetch_partition_sources(source, PartitionId(index)).await?,
+        };
+        if !clusters.iter().any(|cluster| ancestors.contains(cluster)) {
+            return Err(StandbyError::UnrelatedSource(id));
+        }
+    }
+    Ok((Some(id), reports))
 }
 
 /// Returns the result of `query`, or `None` if the source is unavailable.

@@ -8,6 +8,7 @@ use stampede_protocol::standby::Promotion;
 use stampede_protocol::time::CommitTimestamp;
 
 use super::fence::{check_successor, claim_fence, supports_claims};
+use super::promote::check_clocks;
 use super::{ClusterRoles, StandbyError, promote_standby, set_fenced};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(15);
@@ -34,6 +35,9 @@ pub async fn switch_over(source: &Client, standby: &Client) -> Result<Promotion,
         false => present,
     };
     wait_for_cut(standby, min_cut).await?;
+    if !roles.has_promotion_begun() {
+        check_clocks(standby, min_cut).await?;
+    }
     let switchover = async {
         let fence = set_fenced(source, true).await?.ok_or(StandbyError::SourceIsStandby)?;
         wait_for_cut(standby, fence).await?;

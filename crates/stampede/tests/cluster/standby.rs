@@ -125,6 +125,22 @@ async fn claimed_source_refuses_exports_and_ends_the_following_of_another_standb
 }
 
 #[tokio::test]
+async fn promotion_with_a_wrong_source_does_not_claim_an_unrelated_cluster() {
+    let (source, standby, other) =
+        tokio::join!(TestCluster::start(), TestCluster::start(), TestCluster::start());
+    let [addresses, standby_addresses, other_addresses] =
+        [&source, &standby, &other].map(|cluster| cluster.get_addresses().join(","));
+    let _follower = spawn_follower(&addresses, &standby_addresses);
+    replicate_increments(&source, &standby).await;
+    drop(source);
+    run_standby_command(&other, &["fence"]).await;
+    let promote = ["standby", "promote", "--source-stopped", "--cluster", &standby_addresses];
+    let wrong_promote = [&promote[..], &["--source", &other_addresses]].concat();
+    assert_command_fails(&wrong_promote, "shares no history").await;
+    run_standby_command(&other, &["unfence"]).await;
+}
+
+#[tokio::test]
 async fn standby_keeps_following_during_a_forced_unfence_of_its_source() {
     let (source, standby) = tokio::join!(TestCluster::start(), TestCluster::start());
     let _follower =

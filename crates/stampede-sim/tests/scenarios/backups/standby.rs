@@ -84,6 +84,20 @@ impl ClusterPair {
     }
 }
 
+const SLOW_CLOCK_OFFSET_US: i64 = -3_600_000_000;
+
+fn set_server_clocks(simulation: &mut Simulation, offset_us: i64) {
+    for server in simulation.list_servers() {
+        simulation.set_wall_clock_offset(server, offset_us);
+    }
+    simulation.run_for(to_millis(2000));
+}
+
+#[track_caller]
+fn assert_clocks_refused(result: Result<Promotion, StandbyError>) {
+    assert!(format!("{result:?}").contains("correct the wrong clocks"), "{result:?}");
+}
+
 fn get_standby_request<'a>(message: &Message<'a>) -> Option<StandbyRequest<'a>> {
     let Body::Request(Request {
         body: RequestBody::Transaction(TransactionRequest::Standby(bytes)),

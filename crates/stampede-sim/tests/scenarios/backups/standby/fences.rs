@@ -417,7 +417,13 @@ fn retirement_is_refused_until_the_running_source_is_fenced() {
 fn other_cluster_at_the_addresses_of_the_source_must_be_fenced_too() {
     let mut pair = ClusterPair::new();
     pair.kill_process();
-    pair.source = create_cluster(Options::new(3, 4));
+    let mut other_pair =
+        ClusterPair::from_clusters(pair.source, create_cluster(Options::new(3, 4)));
+    other_pair.kill_process();
+    other_pair.promote_standby();
+    pair.source = other_pair.standby;
+    // Both simulations reach the same time, so that the command's timeout does not end early.
+    pair.run_for(1);
     let result = pair.promote_with_statement(true, true);
     assert!(matches!(result, Err(StandbyError::SourceNotFenced(_))), "{result:?}");
     change_fence(&mut pair.source, true).unwrap();
@@ -427,6 +433,52 @@ fn other_cluster_at_the_addresses_of_the_source_must_be_fenced_too() {
     assert!(matches!(pair.check_retirement(), Err(StandbyError::SourceNotFenced(_))));
     change_fence(&mut pair.source, true).unwrap();
     assert_eq!(pair.check_retirement().unwrap(), SourceState::Claimed);
+}
+
+#[test]
+fn fence_of_an_unrelated_cluster_is_never_claimed() {
+    let mut pair = ClusterPair::new();
+    pair.kill_process();
+    pair.source = create_cluster(Options::new(3, 4));
+    change_fence(&mut pair.source, true).unwrap();
+    let promotion = pair.promote_with_statement(true, true);
+    assert_eq!(fetch_roles(&mut pair.source).find_successor(), None);
+    assert!(!fetch_roles(&mut pair.standby).has_promotion_begun());
+    pair.promote_standby();
+    let retirement = pair.check_retirement();
+    assert_eq!(fetch_roles(&mut pair.source).find_successor(), None);
+    for error in [promotion.unwrap_err(), retirement.unwrap_err()] {
+        assert!(error.to_string().contains("shares no history"), "{error:?}");
+    }
+}
+
+#[test]
+fn repetition_of_a_promotion_that_was_refused_for_its_clocks_checks_the_source() {
+    let mut pair = ClusterPair::new();
+    pair.kill_process();
+    set_server_clocks(&mut pair.standby, SLOW_CLOCK_OFFSET_US);
+    assert_clocks_refused(pair.promote_with_statement(false, true));
+    set_server_clocks(&mut pair.standby, 0);
+    // The operator has started the source again instead.
+    let result = pair.promote_with_check(true);
+    assert!(matches!(result, Err(StandbyError::SourceNotFenced(_))), "{result:?}");
+    pair.start_process();
+    pair.replicate_transfer();
+}
+
+#[test]
+fn commands_that_are_refused_for_their_clocks_do_not_fence_or_claim_the_source() {
+    let mut pair = ClusterPair::new();
+    for server in pair.standby.list_servers() {
+        pair.standby.set_wall_clock_offset(server, SLOW_CLOCK_OFFSET_US);
+    }
+    pair.run_for(2000);
+    assert_clocks_refused(pair.switch_over());
+    assert_eq!(count_serving_partitions(&mut pair.source), pair.source.list_partitions().len());
+    change_fence(&mut pair.source, true).unwrap();
+    assert_clocks_refused(pair.promote_with_check(true));
+    change_fence(&mut pair.source, false).unwrap();
+    pair.replicate_transfer();
 }
 
 #[test]

@@ -41,12 +41,6 @@ fn lost_uuid_never_commits_after_a_promotion_with_slow_clocks_that_ends_at_the_o
     assert_eq!(execute_deposit(&mut pair.source, &key), Ok(false));
     pair.run_for(1);
     let standby = &mut pair.standby;
-    let set_clocks = |simulation: &mut Simulation, offset_us| {
-        for server in simulation.list_servers() {
-            simulation.set_wall_clock_offset(server, offset_us);
-        }
-        simulation.run_for(to_millis(2000));
-    };
     // The clocks fall behind once the command has chosen its time. Its last steps then refuse them.
     let open_count = intercept(standby, Verdict::Hold, |message| {
         matches!(get_standby_request(message), Some(StandbyRequest::Open(_)))
@@ -54,14 +48,47 @@ fn lost_uuid_never_commits_after_a_promotion_with_slow_clocks_that_ends_at_the_o
     let ticket = start_promotion(standby);
     // The servers learn the new generation only with their next report, which can take a second.
     standby.wait_until("the command opens a partition", |_| open_count.get() > 0);
-    set_clocks(standby, -3_600_000_000);
+    set_server_clocks(standby, SLOW_CLOCK_OFFSET_US);
     standby.clear_filter();
     standby.release_held_messages();
-    let error = standby.wait_for_client_call(ticket).unwrap_err();
-    assert!(format!("{error:?}").contains("correct the wrong clocks"), "{error:?}");
-    set_clocks(standby, 0);
+    assert_clocks_refused(standby.wait_for_client_call(ticket));
+    set_server_clocks(standby, 0);
     standby.restart_client(1, 0);
     assert_eq!(execute_deposit(standby, &key), Err(ErrorCode::KeyExpired));
+}
+
+#[test]
+fn lost_uuid_never_commits_after_a_promotion_with_slow_clocks_before_the_opening() {
+    for is_slow_from_start in [true, false] {
+        let mut pair = ClusterPair::new();
+        pair.kill_process();
+        let key = create_uuid_key(&mut pair.source);
+        assert_eq!(execute_deposit(&mut pair.source, &key), Ok(false));
+        pair.run_for(1);
+        let standby = &mut pair.standby;
+        if is_slow_from_start {
+            set_server_clocks(standby, SLOW_CLOCK_OFFSET_US);
+        }
+        let ticket = start_promotion(standby);
+        if !is_slow_from_start {
+            // The clocks fall behind after their first check, and before the command chooses its time.
+            let freeze_count = intercept(standby, Verdict::Hold, |message| {
+                matches!(get_standby_request(message), Some(StandbyRequest::Freeze))
+            });
+            standby.wait_until("the command freezes a partition", |_| freeze_count.get() > 0);
+            set_server_clocks(standby, SLOW_CLOCK_OFFSET_US);
+        }
+        let open_count = intercept(standby, Verdict::Deliver, |message| {
+            matches!(get_standby_request(message), Some(StandbyRequest::Open(_)))
+        });
+        standby.release_held_messages();
+        assert_clocks_refused(standby.wait_for_client_call(ticket));
+        assert_eq!(open_count.get(), 0, "is_slow_from_start {is_slow_from_start}");
+        set_server_clocks(standby, 0);
+        pair.promote_standby();
+        pair.standby.restart_client(1, 0);
+        assert_eq!(execute_deposit(&mut pair.standby, &key), Err(ErrorCode::KeyExpired));
+    }
 }
 
 #[test]
