@@ -8,12 +8,12 @@ A `Commit` that a new primary repeated also had an unknown decider, which remove
 **Fix.** The record of a partition's readers names the process of each recent primary, with a timestamp from its election. A primary lists a cut if all primaries since before that cut are its members.
 A capture needs the cut in every partition, and so in the home of every commit. Its pages therefore omit the check of deciders, which only a read of some partitions needs.
 
-**No capture takes an uncertified cut any more**, except from servers of 0.2.0. Instead it reports an overdue cut after 8 polls. The servers then use their longest period, in which an output waits up to 134 ms for a notice, and eight relays instead of two.
+**No capture takes an uncertified cut any more**, except from servers of 0.2.0. Instead it reports an overdue cut after 8 polls or 1.5 s. The servers then use their longest period, in which an output waits up to 134 ms for a notice, and eight relays instead of two.
 If that fails too, a continuous backup or a standby keeps copying and warns, and an export or a single backup fails after 60 s.
 
 **Tests.** `backups::certified_cuts`. One of those keeps the predecessor out of the cuts, and guards against a successor that lists too much.
 
-**Cost.** While a cut is overdue and for a second afterward, strict reads of busy rows wait for cuts that are 268 ms apart, or take locks. Beside a lasting fault that needs this period, a capture advances in steps of about 10 polls.
+**Cost.** While a capture asks for the longest period, strict reads of busy rows wait for cuts that are 268 ms apart, or take locks.
 A cluster whose notices are later still, or that has no working relay, gets no new restorable time. Each primary adds about 18 bytes to the record, for 16 primaries at most.
 
 **Limits.** A change of primary still spoils the cut that is open, and a strict read still needs a cut after the election of each of its primaries. Captures among more than a few servers were not measured.
@@ -28,3 +28,16 @@ Below version 2 a partition now lists no cuts, so a capture behaves as in 0.2.0,
 The same tester delayed one direction of one link by 200 ms. Its ends chose different members, because it was slower than any wait, but not failed, and so had no relays. A promoted standby lacked the orders of 25 s.
 At the longest period, a server with up to 128 peers now relays every notice through two of them. The sender may never have measured that link, so it cannot choose. That makes five times as many notices, at the lowest rate of cuts.
 Test: `capture_gets_certified_cuts_beside_a_link_that_is_slower_than_any_wait`.
+
+## A regression after the delay rose
+
+A model tester of recovery raised the delay of all links to 45 ms. The age of a continuous backup then cycled up to 7 s, and that of a simulated standby up to 4 s.
+The period follows the minimum round trip, which predates the rise. The capture asked for the longest period only until its next cut, and then waited for 8 polls again.
+
+The request now lasts until the usual period works. For 268 ms of every 4.3 s, chosen by timestamp, all servers ignore it, and a common cut inside such a probe interval shows that the usual period suffices.
+Two consecutive ones end the first request. That number doubles with each request, up to 16, because a slow link counts as failed at times, and its relays then pass a probe.
+A server also sends the request to its peers, in a notice of cluster version 2. Without it, servers with no primary excluded the others as late after a probe, and never learned their period.
+The usual round trip was not tried as the period's base: servers do not measure every link, and it would change the cuts of clusters without a capture.
+
+Tests: `backup_stays_current_beside_a_risen_delay` and `standby_stays_current_beside_a_risen_delay`. In them the age still reaches about 4 s once, while the capture detects the fault, and over 2 s once more beside the one slow link.
+The longest period outlasts the fault by 5 to 70 s, and a stopped capture by 2 s. A restarted capture detects the fault anew.

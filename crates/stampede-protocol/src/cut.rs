@@ -4,6 +4,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::time::CommitTimestamp;
 
+/// The length of a probe interval, which equals the longest period of cuts.
+pub const PROBE_DURATION_NS: u64 = 1 << 28;
+/// The time from the start of one probe interval to the start of the next.
+const PROBE_PERIOD_NS: u64 = 16 * PROBE_DURATION_NS;
+
+/// Returns the index of the probe interval that contains `timestamp`, if any. In those intervals the servers ignore
+/// the request of a capture for the longest period, which shows whether it still needs that period.
+pub fn find_probe_index(timestamp: CommitTimestamp) -> Option<u64> {
+    (timestamp.0 % PROBE_PERIOD_NS < PROBE_DURATION_NS).then_some(timestamp.0 / PROBE_PERIOD_NS)
+}
+
 /// Identifies the members of a cut: the wrapping sum of their incarnations, which are random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberDigest(#[serde(with = "postcard::fixint::le")] pub u64);
@@ -42,4 +53,7 @@ pub enum CutStep {
     Skipped,
     /// It has exposed no higher timestamp before these members had closed.
     Sealed(MemberDigest),
+    /// It has closed it with the longest period for a capture, and asks for that period even if it is too late to
+    /// be a member. Needs cluster version 2.
+    CaptureOverdue,
 }

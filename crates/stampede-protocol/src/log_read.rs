@@ -88,7 +88,7 @@ pub struct LogRead {
     /// Whether the servers should run cuts for a while (R30).
     #[serde(deserialize_with = "read_trailing_field")]
     pub demands_cuts: bool,
-    /// Whether the reader has long found no certified cut, so that the servers should wait longer for each other.
+    /// Whether the reader finds no certified cut at the usual period, so that the servers should wait longer for each other.
     #[serde(deserialize_with = "read_trailing_field")]
     pub is_cut_overdue: bool,
 }

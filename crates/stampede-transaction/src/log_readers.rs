@@ -90,8 +90,9 @@ pub(crate) fn handle_log_read(
     let clock = context.issue_timestamp();
     let resolved_timestamp = context.resolve_timestamp();
     let turn = &context.messenger.turn;
+    let cluster_version = context.messenger.view.cluster_version;
     let cuts = turn.cuts.update(|barrier| {
-        if request.is_cut_overdue {
+        if request.is_cut_overdue && cluster_version >= ClusterVersion::SECOND {
             barrier.record_overdue_capture(turn.now);
         }
         if request.demands_cuts {
@@ -104,8 +105,8 @@ pub(crate) fn handle_log_read(
             || record.has_only_member_primaries(cut.timestamp, members)
     });
     // Below that version, a failed link or a new primary could leave a capture without a cut for good.
-    let certified_cuts = (context.messenger.view.cluster_version >= ClusterVersion::SECOND)
-        .then(|| cuts.map(|(cut, _)| cut).collect());
+    let certified_cuts =
+        (cluster_version >= ClusterVersion::SECOND).then(|| cuts.map(|(cut, _)| cut).collect());
 
     let (max_bytes, mut records) = (request.max_bytes.min(MAX_LOG_PAGE_BYTES), Vec::new());
     let position = context.primary.read_log(request.after_index, max_bytes as usize, &mut records);

@@ -11,11 +11,14 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
 use super::CaptureOptions;
+use super::period_request::PeriodRequest;
 
 /// The poll intervals for which all partitions may answer without a common certified cut, before the servers are
 /// asked to wait longer for each other.
 const OVERDUE_INTERVAL_COUNT: u32 = 8;
-/// Those after which the capture warns.
+/// The limit of that time for long poll intervals, because it adds to the age of a backup.
+const MAX_OVERDUE_DURATION: Duration = Duration::from_millis(1500);
+/// The poll intervals after which the capture warns.
 const WARNING_INTERVAL_COUNT: u32 = 50;
 /// Says why a capture whose partitions all answer has no cut.
 pub(crate) const UNCERTIFIED_MESSAGE: &str =
@@ -35,6 +38,7 @@ pub(super) struct CertifiedCuts {
     /// For how long all partitions have answered since the last certified cut.
     uncertified_duration: Duration,
     next_demand_at: Timestamp,
+    pub period_request: PeriodRequest,
 }
 
 impl CertifiedCuts {
@@ -48,6 +52,7 @@ impl CertifiedCuts {
             oldest_page_time: Timestamp::default(),
             uncertified_duration: Duration::ZERO,
             next_demand_at: Timestamp::default(),
+            period_request: PeriodRequest::default(),
         }
     }
 
@@ -62,7 +67,8 @@ impl CertifiedCuts {
 
     /// Returns whether all partitions have long answered without a common certified cut.
     pub fn is_overdue(&self) -> bool {
-        self.uncertified_duration >= self.poll_interval * OVERDUE_INTERVAL_COUNT
+        self.uncertified_duration
+            >= MAX_OVERDUE_DURATION.min(self.poll_interval * OVERDUE_INTERVAL_COUNT)
     }
 
     pub fn record_cuts(&mut self, id: PartitionId, cuts: Option<Vec<Cut>>, now: Timestamp) {
@@ -88,12 +94,13 @@ impl CertifiedCuts {
             .poll_interval
             .min(page_time - std::mem::replace(&mut self.oldest_page_time, page_time));
         let lists = self.lists.iter().flatten();
-        let common_cut = lists.clone().next()?.iter().rfind(|cut| {
+        let mut common_cuts = lists.clone().next()?.iter().filter(|cut| {
             cut.timestamp >= self.min_timestamp
                 && range.contains(&cut.timestamp)
                 && lists.clone().all(|list| list.contains(cut))
         });
-        if let Some(cut) = common_cut {
+        common_cuts.clone().for_each(|cut| self.period_request.record_cut(cut.timestamp));
+        if let Some(cut) = common_cuts.next_back() {
             self.min_timestamp = CommitTimestamp(cut.timestamp.0 + 1);
             self.uncertified_duration = Duration::ZERO;
             return Some(cut.timestamp);
@@ -106,6 +113,9 @@ impl CertifiedCuts {
             2 * Duration::from_nanos(resolved.0.saturating_sub(self.min_timestamp.0));
         let old_duration = self.uncertified_duration;
         self.uncertified_duration = max_duration.min(old_duration + elapsed);
+        if self.is_overdue() {
+            self.period_request.record_overdue_cut();
+        }
         let warning_delay = self.poll_interval * WARNING_INTERVAL_COUNT;
         if old_duration < warning_delay && self.uncertified_duration >= warning_delay {
             tracing::warn!("{UNCERTIFIED_MESSAGE}");

@@ -374,7 +374,7 @@ impl Capture {
                 is_resumable: self.options.is_resumable,
                 min_cut: self.certified_cuts.min_timestamp.max(self.cut.min_timestamp),
                 demands_cuts: !self.is_paused && self.certified_cuts.take_demand(self.now),
-                is_cut_overdue: !self.is_paused && self.certified_cuts.is_overdue(),
+                is_cut_overdue: !self.is_paused && self.certified_cuts.period_request.is_active(),
             };
             partition.pending_read = Some(PendingRead {
                 after_index: index,

@@ -9,6 +9,7 @@ pub(crate) mod connection;
 mod history;
 mod images;
 mod machine;
+mod period_request;
 mod source;
 mod stream;
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stampede_protocol::consistency::MAX_CLIENT_LEAD;
-use stampede_protocol::cut::{Cut, CutNotice, CutStep, MemberDigest};
+use stampede_protocol::cut::{
+    Cut, CutNotice, CutStep, MemberDigest, PROBE_DURATION_NS, find_probe_index,
+};
 use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
@@ -18,6 +20,7 @@ pub const MIN_CUT_PERIOD: Duration = Duration::from_nanos(1 << 22);
 pub const MAX_SMALL_CLUSTER_SIZE: usize = 8;
 /// The longest period.
 pub const MAX_CUT_PERIOD: Duration = MIN_CUT_PERIOD.saturating_mul(64);
+const _: () = assert!(MAX_CUT_PERIOD.as_nanos() == PROBE_DURATION_NS as u128);
 /// How often a server doubles its period at most, while late notices keep failing the cuts. Outputs may then wait
 /// that much longer for a server whose delay varies.
 const MAX_BACKOFF_EXPONENT: u32 = 2;
@@ -29,7 +32,7 @@ const SEAL_PERIOD_COUNT: u32 = 2;
 const DEMAND_PERIOD_COUNT: u32 = 16;
 /// The periods for which they continue after a peer's notice of its demand.
 const PEER_DEMAND_PERIOD_COUNT: u32 = 4;
-/// For how long cuts have the longest period after a capture has reported that it finds none.
+/// For how long cuts have the longest period after a capture has reported that it needs that period.
 const OVERDUE_CAPTURE_DURATION: Duration = Duration::from_secs(1);
 /// A server that was late for this many cuts in a row is not awaited until it is in time again.
 const MAX_MISSED_COUNT: u32 = 3;
@@ -150,8 +153,10 @@ pub struct CutBarrier {
     /// The same of all servers, since the last seal and before it.
     notice_delays: [Duration; 2],
     own_demand_end: Timestamp,
-    /// Until then, this server needs [`MAX_CUT_PERIOD`].
+    /// Until then, this server needs [`MAX_CUT_PERIOD`] outside the probe intervals.
     overdue_capture_end: Timestamp,
+    /// The same for a capture that reads from a peer. This server does not pass that request on.
+    peer_overdue_capture_end: Timestamp,
     /// Cuts run until then.
     activity_end: Timestamp,
     /// When the next cut is closed even if no clock has reached it, or [`Timestamp::NEVER`].
@@ -176,6 +181,7 @@ impl Default for CutBarrier {
             notice_delays: [Duration::ZERO; 2],
             own_demand_end: Timestamp::default(),
             overdue_capture_end: Timestamp::default(),
+            peer_overdue_capture_end: Timestamp::default(),
             activity_end: Timestamp::default(),
             close_deadline: Timestamp::NEVER,
         }
@@ -224,7 +230,7 @@ impl CutBarrier {
         self.extend_demand(self.own_demand_end, now);
     }
 
-    /// Records that a capture has long found no certified cut. The longest period tolerates the latest notices.
+    /// Records that a capture finds no certified cut at the usual period. The longest one tolerates the latest notices.
     pub fn record_overdue_capture(&mut self, now: Timestamp) {
         self.overdue_capture_end = now + OVERDUE_CAPTURE_DURATION;
     }
@@ -297,6 +303,9 @@ impl CutBarrier {
             }
             CutStep::Skipped => record.skipped_servers.push(sender.server),
             CutStep::Sealed(digest) => self.record_seal(notice.timestamp, sender, digest),
+            CutStep::CaptureOverdue => {
+                self.peer_overdue_capture_end = now + OVERDUE_CAPTURE_DURATION
+            }
         }
     }
 
@@ -317,6 +326,9 @@ impl CutBarrier {
             }
             let Some(timestamp) = next else { break };
             notices.push(self.close_cut(timestamp, input));
+            if input.now < self.overdue_capture_end && find_probe_index(timestamp).is_none() {
+                notices.push(CutNotice { timestamp, step: CutStep::CaptureOverdue });
+            }
         }
         if input.now >= self.activity_end {
             (self.close_deadline, self.status.uncertified_since) = (Timestamp::NEVER, None);
@@ -397,7 +409,8 @@ impl CutBarrier {
 
     fn close_cut(&mut self, timestamp: CommitTimestamp, input: CutInput) -> CutNotice {
         let CutInput { member, now, .. } = input;
-        let period = if now < self.overdue_capture_end {
+        let overdue_end = self.overdue_capture_end.max(self.peer_overdue_capture_end);
+        let period = if now < overdue_end && find_probe_index(timestamp).is_none() {
             MAX_CUT_PERIOD
         } else {
             MAX_CUT_PERIOD.min(input.period * (1 << self.backoff.exponent))

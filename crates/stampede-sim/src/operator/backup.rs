@@ -53,6 +53,7 @@ pub struct CaptureDriver {
     /// The silence after which a source of images counts as failed.
     pub source_timeout: Duration,
     capture: Capture,
+    poll_interval: Duration,
     cluster_id: ClusterId,
     /// The last saved position, and the number of events before it.
     saved: (ResumePosition, usize),
@@ -76,12 +77,19 @@ impl CaptureDriver {
         Self {
             events: Vec::new(),
             source_timeout: REQUEST_TIMEOUT,
-            capture: create_capture(simulation, cluster_id, &position),
+            capture: create_capture(simulation, cluster_id, &position, POLL_INTERVAL),
+            poll_interval: POLL_INTERVAL,
             cluster_id,
             saved: (position, 0),
             tickets: Vec::new(),
             source_deadlines: BTreeMap::new(),
         }
+    }
+
+    /// Restarts the command with the `poll_interval` of a real one.
+    pub fn set_poll_interval(&mut self, simulation: &mut Simulation, poll_interval: Duration) {
+        self.poll_interval = poll_interval;
+        self.restart_command(simulation);
     }
 
     /// Returns the state machine, for its position.
@@ -98,7 +106,8 @@ impl CaptureDriver {
     /// Kills the command, and starts it again at the last saved position.
     pub fn restart_command(&mut self, simulation: &mut Simulation) {
         simulation.restart_client(CLIENT_INDEX, 0);
-        self.capture = create_capture(simulation, self.cluster_id, &self.saved.0);
+        self.capture =
+            create_capture(simulation, self.cluster_id, &self.saved.0, self.poll_interval);
         self.events.truncate(self.saved.1);
         self.tickets.clear();
         self.source_deadlines.clear();
@@ -251,13 +260,10 @@ fn create_capture(
     simulation: &Simulation,
     cluster_id: ClusterId,
     position: &ResumePosition,
+    poll_interval: Duration,
 ) -> Capture {
     // The driver also fills standbys.
-    let options = CaptureOptions {
-        poll_interval: POLL_INTERVAL,
-        tables: Vec::new(),
-        is_resumable: true,
-        is_standby: true,
-    };
+    let options =
+        CaptureOptions { poll_interval, tables: Vec::new(), is_resumable: true, is_standby: true };
     Capture::new(cluster_id, options, position, simulation.get_digest())
 }

@@ -159,3 +159,71 @@ fn capture_gets_certified_cuts_beside_a_link_that_is_slower_than_any_wait() {
         assert_real_time_order(&capture);
     }
 }
+
+/// Commits for `duration`. Returns the peak of each interval in which the age of the newest cut exceeds 2 s.
+fn list_age_peaks(
+    simulation: &mut Simulation,
+    capture: &mut CaptureDriver,
+    duration: Duration,
+) -> Vec<Duration> {
+    let (end, mut ages) = (simulation.get_time() + duration, Vec::new());
+    while simulation.get_time() < end {
+        for (client_index, partition) in [(1, HOME), (2, PARTICIPANT)] {
+            simulation.execute(client_index, &create_deposit(simulation, &[partition])).unwrap();
+            capture.run_for(simulation, to_millis(20));
+            let cut_us = capture.iterate_cuts().last().unwrap().timestamp.0 / 1000;
+            ages.push(Duration::from_micros(simulation.get_wall_clock_us().saturating_sub(cut_us)));
+        }
+    }
+    let intervals = ages.split(|&age| age <= to_millis(2000));
+    intervals.filter_map(|ages| ages.iter().copied().max()).collect()
+}
+
+/// Delays all links or one by `delay_ms`, beside a capture with `poll_interval_ms`. Its age may exceed 2 s only while
+/// it detects that, and the usual period must return after the delay.
+fn check_age_beside_risen_delay(poll_interval_ms: u64, delay_ms: u64, is_one_link: bool) {
+    let (mut simulation, fast_server) = create_skewed_cluster(2, 6);
+    let mut capture = start_capture(&mut simulation);
+    capture.save_position();
+    capture.set_poll_interval(&mut simulation, to_millis(poll_interval_ms));
+    capture.run_for(&mut simulation, to_millis(1000));
+    let mut links = vec![(fast_server, simulation.find_primary(PARTICIPANT).unwrap())];
+    if !is_one_link {
+        let servers = simulation.list_servers();
+        links = servers
+            .iter()
+            .flat_map(|&source| servers.iter().map(move |&target| (source, target)))
+            .collect();
+        links.retain(|(source, target)| source != target);
+    }
+    for &(source, target) in &links {
+        simulation.delay_link(source, target, to_millis(delay_ms));
+    }
+    let peaks = list_age_peaks(&mut simulation, &mut capture, to_millis(30_000));
+    // One link with that delay counts as failed at times, and its relays then pass the probes.
+    let max_peak_count = if is_one_link { 2 } else { 1 };
+    assert!(
+        peaks.len() <= max_peak_count && peaks.iter().all(|&age| age < to_millis(5000)),
+        "delay_ms={delay_ms}, peaks={peaks:?}"
+    );
+    for &(source, target) in &links {
+        simulation.delay_link(source, target, Duration::ZERO);
+    }
+    assert_eq!(list_age_peaks(&mut simulation, &mut capture, to_millis(21_000)).len(), 0);
+    let turn = &simulation.iterate_workers(fast_server).next().unwrap().get_environment().turn;
+    assert!(turn.cut_status.period < to_millis(50), "{:?}", turn.cut_status);
+    assert_real_time_order(&capture);
+}
+
+#[test]
+fn backup_stays_current_beside_a_risen_delay() {
+    check_age_beside_risen_delay(500, 15, false);
+    check_age_beside_risen_delay(500, 45, false);
+    check_age_beside_risen_delay(500, 200, true);
+}
+
+#[test]
+fn standby_stays_current_beside_a_risen_delay() {
+    check_age_beside_risen_delay(200, 45, false);
+    check_age_beside_risen_delay(200, 200, true);
+}
