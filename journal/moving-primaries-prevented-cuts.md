@@ -37,6 +37,7 @@ The period follows the minimum round trip, which predates the rise. The capture 
 The request now lasts until the usual period works. For 268 ms of every 4.3 s, chosen by timestamp, all servers ignore it, and a common cut inside such a probe interval shows that the usual period suffices.
 Two consecutive ones end the first request. That number doubles with each request, up to 16, because a slow link counts as failed at times, and its relays then pass a probe.
 A server also sends the request to its peers, in a notice of cluster version 2. Without it, servers with no primary excluded the others as late after a probe, and never learned their period.
+On real processes, probes at 45 ms still passed at times, probably because the estimate of queueing lengthened the usual period. So a server makes no probe while it measures a constant rise of a round trip.
 The usual round trip was not tried as the period's base: servers do not measure every link, and it would change the cuts of clusters without a capture.
 
 Tests: `backup_stays_current_beside_a_risen_delay` and `standby_stays_current_beside_a_risen_delay`. In them the age still reaches about 4 s once, while the capture detects the fault, and over 2 s once more beside the one slow link.

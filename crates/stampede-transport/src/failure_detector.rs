@@ -288,6 +288,14 @@ impl FailureDetector {
         self.peers.get(&server).and_then(|peer| peer.round_trips.get_minimum()).unwrap_or_default()
     }
 
+    /// Returns the constant part of what the usual round trip to `server` adds to the shortest.
+    pub fn compute_path_increase(&self, server: ServerId) -> Duration {
+        let round_trips = self.peers.get(&server).map(|peer| &peer.round_trips);
+        round_trips.map_or(Duration::ZERO, |samples| {
+            samples.compute_excess() - samples.compute_queueing_delay()
+        })
+    }
+
     /// Returns the usual round trip to `server`, or zero if none was measured.
     pub fn compute_round_trip(&self, server: ServerId) -> Duration {
         self.peers.get(&server).map_or(Duration::ZERO, |peer| peer.round_trips.compute_median())

@@ -52,6 +52,9 @@ pub struct CutInput<'a> {
     pub peers: &'a [ServerId],
     /// The time between two cuts that this server needs.
     pub period: Duration,
+    /// Whether a round trip has long been far above the one from which `period` is derived. A probe of that period
+    /// could then pass only by chance, so the server makes none.
+    pub has_risen_delay: bool,
     /// How long the worker's turns may delay an exchange of notices.
     pub notice_delay: Duration,
     /// The worker's commit clock.
@@ -60,6 +63,13 @@ pub struct CutInput<'a> {
     pub now: Timestamp,
     /// The worker's last reading of the wall clock, and the monotonic time of that reading.
     pub wall_clock: (CommitTimestamp, Timestamp),
+}
+
+impl CutInput<'_> {
+    /// Returns whether the cut at `timestamp` ignores the request of a capture for the longest period.
+    fn is_probe(&self, timestamp: CommitTimestamp) -> bool {
+        !self.has_risen_delay && find_probe_index(timestamp).is_some()
+    }
 }
 
 /// What the reads of a server need to know of its cuts.
@@ -326,7 +336,7 @@ impl CutBarrier {
             }
             let Some(timestamp) = next else { break };
             notices.push(self.close_cut(timestamp, input));
-            if input.now < self.overdue_capture_end && find_probe_index(timestamp).is_none() {
+            if input.now < self.overdue_capture_end && !input.is_probe(timestamp) {
                 notices.push(CutNotice { timestamp, step: CutStep::CaptureOverdue });
             }
         }
@@ -410,7 +420,7 @@ impl CutBarrier {
     fn close_cut(&mut self, timestamp: CommitTimestamp, input: CutInput) -> CutNotice {
         let CutInput { member, now, .. } = input;
         let overdue_end = self.overdue_capture_end.max(self.peer_overdue_capture_end);
-        let period = if now < overdue_end && find_probe_index(timestamp).is_none() {
+        let period = if now < overdue_end && !input.is_probe(timestamp) {
             MAX_CUT_PERIOD
         } else {
             MAX_CUT_PERIOD.min(input.period * (1 << self.backoff.exponent))

@@ -51,6 +51,7 @@ impl Cluster {
         let peers = &Vec::from_iter(servers.chain(self.silent_peers.iter().copied()));
         let (member, clock, mut notices) = (to_member(index), self.clocks[index], Vec::new());
         let input = CutInput {
+            has_risen_delay: false,
             member,
             peers,
             period: MIN_CUT_PERIOD * (1 << self.period_exponents[index]),
@@ -269,6 +270,7 @@ fn timer_after_a_stall_closes_no_cut_ahead_of_the_wall_clock() {
     let cut = CommitTimestamp(10 * FIRST_CUT.0);
     let to_time = |timestamp: CommitTimestamp| Timestamp(timestamp.0.div_ceil(1000));
     let create_input = |now, clock| CutInput {
+        has_risen_delay: false,
         member: to_member(0),
         peers: &[],
         period: MIN_CUT_PERIOD,

@@ -106,10 +106,16 @@ impl CutDriver {
                 self.peers.retain(|&id| !peers.is_suspected(id) || barrier.was_in_time(id));
             });
         }
+        // Only a server at the longest period asks, so others compute no medians.
+        let has_risen_delay = turn.cut_status.period == MAX_CUT_PERIOD
+            && peers.iterate_responsive(turn.now).any(|id| {
+                peers.compute_path_increase(id) > 2 * MIN_CUT_PERIOD + peers.get_min_round_trip(id)
+            });
         let input = CutInput {
             member: turn.member,
             peers: &self.peers,
             period: MIN_CUT_PERIOD * factor.min(MAX_PERIOD_FACTOR).next_power_of_two(),
+            has_risen_delay,
             notice_delay: TURNS_PER_NOTICE_DELAY
                 * Duration::from_micros(self.turn_duration_us as u64),
             clock: turn.commit_clock.get_latest(),

@@ -179,6 +179,10 @@ fn list_age_peaks(
     intervals.filter_map(|ages| ages.iter().copied().max()).collect()
 }
 
+fn get_cut_period(simulation: &Simulation, server: ServerId) -> Duration {
+    simulation.iterate_workers(server).next().unwrap().get_environment().turn.cut_status.period
+}
+
 /// Delays all links or one by `delay_ms`, beside a capture with `poll_interval_ms`. Its age may exceed 2 s only while
 /// it detects that, and the usual period must return after the delay.
 fn check_age_beside_risen_delay(poll_interval_ms: u64, delay_ms: u64, is_one_link: bool) {
@@ -206,12 +210,20 @@ fn check_age_beside_risen_delay(poll_interval_ms: u64, delay_ms: u64, is_one_lin
         peaks.len() <= max_peak_count && peaks.iter().all(|&age| age < to_millis(5000)),
         "delay_ms={delay_ms}, peaks={peaks:?}"
     );
+    if !is_one_link {
+        // The servers measure this delay, so they make no probe.
+        for _ in 0..50 {
+            capture.run_for(&mut simulation, to_millis(100));
+            let period = get_cut_period(&simulation, fast_server);
+            assert!(period > to_millis(250), "period={period:?}");
+        }
+    }
     for &(source, target) in &links {
         simulation.delay_link(source, target, Duration::ZERO);
     }
     assert_eq!(list_age_peaks(&mut simulation, &mut capture, to_millis(21_000)).len(), 0);
-    let turn = &simulation.iterate_workers(fast_server).next().unwrap().get_environment().turn;
-    assert!(turn.cut_status.period < to_millis(50), "{:?}", turn.cut_status);
+    let period = get_cut_period(&simulation, fast_server);
+    assert!(period < to_millis(50), "period={period:?}");
     assert_real_time_order(&capture);
 }
 
