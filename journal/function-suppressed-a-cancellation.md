@@ -8,6 +8,6 @@
 
 **Rejected.** Testing `cancelling()` without that task. Before Python 3.13, a `TaskGroup` whose child fails leaves the count raised, so such a function would cancel its own call.
 
-**Cost.** One task and two iterations of the loop for each attempt. The function has its own `current_task()`, and the caller does not see the context variables that it sets.
+**Cost.** One task and two iterations of the loop for each attempt. The function has its own `current_task()`, and [a copy of the caller's context](write-after-the-function-returned.md).
 
 **Tests.** `test_cancelled_call_ends_although_its_function_suppresses_the_cancellation` and `test_failed_task_group_in_a_function_does_not_cancel_the_call`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import inspect
 import itertools
 import weakref
@@ -143,15 +144,59 @@ def _propagate_cancellation() -> Iterator[None]:
         raise asyncio.CancelledError
 
 
-async def _wait_for_logic(logic_result: Awaitable[T], timeout_s: float) -> T:
-    """Cancel the function of an attempt if it is still waiting after `timeout_s`."""
-    timeout = asyncio.timeout(timeout_s)
+async def _run_in_task(function: Callable[[], Awaitable[T]]) -> T:
+    """Run `function` in a new task, and pass its context variables and exception to the caller."""
+    exit_errors: list[BaseException] = []
+
+    async def run_function() -> T:
+        try:
+            return await function()
+        except (SystemExit, KeyboardInterrupt) as error:
+            # A task that raises one of these stops the event loop.
+            exit_errors.append(error)
+            raise asyncio.CancelledError from None
+
+    context = contextvars.copy_context()
+    task = asyncio.create_task(run_function(), context=context)
+    try:
+        return await task
+    finally:
+        if task.done():
+            for variable, value in context.items():
+                variable.set(value)
+        # A traceback must not retain the result, which can hold the locks of an attempt.
+        del task
+        if exit_errors:
+            raise exit_errors.pop()
+
+
+async def _run_logic(
+    logic: Callable[["AsyncInteractiveTransaction"], Awaitable[T]],
+    attempt: "AsyncInteractiveTransaction",
+) -> "tuple[T, _native.Request[Commit | _native.Handle]]":
+    """Return the value of `logic`, and the commit of `attempt`, which is not sent yet.
+
+    `logic` is cancelled if it is still waiting after the `function_timeout` of `attempt`.
+    """
+    timeout = asyncio.timeout(attempt._handle.function_timeout)
+
+    async def run_attempt() -> "tuple[T, _native.Request[Commit | _native.Handle]]":
+        attempt._reject_deferred_body(awaitable := logic(attempt))
+        attempt._reject_deferred_body(value := await awaitable)
+        if inspect.iscoroutine(value):
+            attempt.keep_key_open()
+            raise TypeError("logic returned a coroutine, whose body has not run: await it")
+        # Other tasks and timers run before the caller wakes, and must not write or time out.
+        if not timeout.expired():
+            timeout.reschedule(None)
+        return value, attempt._handle.commit()
+
     try:
         with _propagate_cancellation():
             async with timeout:
                 # Before Python 3.13, a `TaskGroup` whose child fails leaves `cancelling()` of its
                 # task raised. So the function needs a task of its own.
-                return await asyncio.ensure_future(logic_result)
+                return await _run_in_task(run_attempt)
     except TimeoutError as error:
         if not timeout.expired():
             raise
@@ -342,17 +387,12 @@ class AsyncClient(BaseClient):
         while True:
             attempt, value = AsyncInteractiveTransaction(handle), None
             try:
-                attempt._reject_deferred_body(awaitable := logic(attempt))
-                value = await _wait_for_logic(awaitable, handle.function_timeout)
-                attempt._reject_deferred_body(value)
-                if inspect.iscoroutine(value):
-                    attempt.keep_key_open()
-                    raise TypeError("logic returned a coroutine, whose body has not run: await it")
+                value, commit = await _run_logic(logic, attempt)
             except Exception as error:
                 if (step := await _run_request(attempt._abort_attempt(error))) is None:
                     raise
             else:
-                step = await _run_request(handle.commit(), can_write=True)
+                step = await _run_request(commit, can_write=True)
             finally:
                 handle.close()
             if isinstance(step, Commit):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import time
 
 import pytest
@@ -189,3 +190,47 @@ def test_failed_task_group_in_a_function_does_not_cancel_the_call(cluster, table
             return await client.get(table, "cart")
 
     assert asyncio.run(run_call()) == {}
+
+
+def test_write_directly_after_the_return_of_the_function_is_rejected(cluster, table):
+    async def debit_account(transaction):
+        transaction.put(table, "account", row={})
+
+    async def start_debit(transaction):
+        transaction.put(table, "order", row={})
+        return asyncio.create_task(debit_account(transaction))
+
+    async def run_call():
+        async with stampede.AsyncClient(cluster, timeout=30) as client:
+            debit = await client.transact(start_debit)
+            with pytest.raises(stampede.StampedeError) as failure:
+                await debit
+            rows = [await client.get(table, key) for key in ["order", "account"]]
+            return failure.value.code, rows
+
+    assert asyncio.run(run_call()) == ("invalid_request", [{}, None])
+
+
+@pytest.mark.parametrize("error_type", [None, ValueError, SystemExit, KeyboardInterrupt])
+def test_caller_receives_the_context_variables_and_the_exception_of_the_function(
+    cluster, table, error_type
+):
+    order_id = contextvars.ContextVar("order_id")
+
+    async def write_order(transaction):
+        order_id.set(order_id.get() + 1)
+        transaction.put(table, "order", row={})
+        if error_type:
+            raise error_type
+
+    async def run_call():
+        async with stampede.AsyncClient(cluster, timeout=30) as client:
+            order_id.set(6)
+            with pytest.raises(error_type) if error_type else contextlib.nullcontext():
+                await client.transact(write_order)
+            return order_id.get(), await client.get(table, "order")
+
+    try:
+        assert asyncio.run(run_call()) == (7, None if error_type else {})
+    except (SystemExit, KeyboardInterrupt):
+        pytest.fail("the exception stopped the event loop")
