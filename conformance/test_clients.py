@@ -386,6 +386,33 @@ def test_write_directly_after_a_cancellation_is_not_overwritten(run_scenario, cl
     assert [client.get(table, str(index)) for index in range(200)] == 200 * [{"quantity": 2}]
 
 
+@pytest.mark.parametrize("language", ["go"])
+@pytest.mark.parametrize("context", ["cycle", "cycle_with_cancelled_child"])
+def test_write_commits_if_the_parent_of_its_context_delegates_to_a_descendant(
+    run_scenario, client, table, context
+):
+    run_scenario("write_with_context", context)
+    assert client.get(table, "cart") == {}
+
+
+OPAQUE_CONTEXT_FAILURE = pytest.mark.xfail(
+    reason="The client cannot find the ancestors of this context",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("language", ["go"])
+@pytest.mark.parametrize(
+    "context", ["valueless", pytest.param("opaque", marks=OPAQUE_CONTEXT_FAILURE)]
+)
+def test_write_is_not_sent_after_an_ancestor_of_its_wrapped_context_has_ended(
+    run_scenario, client, table, context
+):
+    run_scenario("write_with_context", context)
+    assert client.get(table, "cart") is None
+
+
 @pytest.mark.parametrize("language", ["node", "go"])
 def test_cancellable_writes_of_one_row_take_linear_memory(run_scenario, client, table):
     write_count = 10_000

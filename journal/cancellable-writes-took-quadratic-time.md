@@ -9,5 +9,7 @@
 So scans take a bounded fraction of the elapsed time.
 
 **Cost.** Node 20.5 is required. In Go, a conflicting write scans all cancellable writes of its client, and waits about 2 ms beside 10,000 of them.
+A scan also tests [their ancestors](parent-context-ended-before-its-child.md). With 1,000 goroutines on 50 rows and four nested contexts for each call, a model tester measured about 10,000 commits a second
+instead of 22,300 with Go 1.19, and 18,400 instead of 29,300 with Go 1.26.3. No call failed. Sharing scans by the number of contexts instead of writes has not been tried.
 
 **Test.** `test_cancellable_writes_of_one_row_take_linear_memory`.

@@ -6,6 +6,7 @@
 
 **Fix.** The package also tests the ancestors of each running write's context. It finds them as `context.WithCancel` finds a parent: it asks `Value` for the innermost cancellable context, whose channel
 must be the same, and then reads that context's embedded parent by reflection. A detached context, or one with a channel of its own, ends the chain.
+[Wrappers and cycles](wrapped-and-cyclic-contexts.md) need more.
 
 **Cost.** One step of reflection for each cancellable ancestor of each write. It depends on the layout of the package `context`, and was tested with Go 1.19. With another layout the chain ends early, and the test fails.
 

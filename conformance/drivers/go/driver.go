@@ -45,6 +45,7 @@ func main() {
 		"ignore_invalid_write": ignoreInvalidWrite,
 		"cancel_write":         cancelWrite,
 		"overwrite_drafts":     overwriteDrafts,
+		"write_with_context":   writeWithContext,
 		"update_hot_row":       updateHotRow,
 		"cancel_function":      cancelFunction,
 		"read_stale_reference": readStaleReference,
@@ -356,6 +357,52 @@ func overwriteDrafts() {
 		cancelChild()
 		cancel()
 	}
+}
+
+// requestContext delegates to a field that a middleware replaces, as gin.Context does.
+type requestContext struct{ context.Context }
+
+// valuelessContext ends with the embedded context, but does not have its values.
+type valuelessContext struct{ context.Context }
+
+func (valuelessContext) Value(any) any { return nil }
+
+// opaqueContext ends with a context that only its functions refer to.
+type opaqueContext struct {
+	context.Context
+	getChannel func() <-chan struct{}
+	getError   func() error
+}
+
+func (c opaqueContext) Done() <-chan struct{} { return c.getChannel() }
+func (c opaqueContext) Err() error            { return c.getError() }
+
+// writeWithContext writes a cart with the context that argument names.
+func writeWithContext() {
+	request := &requestContext{ctx}
+	outer, cancelOuter := context.WithTimeout(request, time.Hour)
+	defer cancelOuter()
+	request.Context = outer
+	inner, cancelInner := context.WithTimeout(request, time.Hour)
+	defer cancelInner()
+	if argument == "cycle_with_cancelled_child" {
+		request.Context = inner
+		cancelInner()
+	}
+
+	// The cancellation of parent has not reached child yet.
+	parent, cancelParent := context.WithCancel(ctx)
+	child, cancelChild := context.WithCancel(delayedContext{parent, make(chan struct{})})
+	defer cancelChild()
+	cancelParent()
+
+	callContext := map[string]context.Context{
+		"cycle":                      inner,
+		"cycle_with_cancelled_child": outer,
+		"valueless":                  valuelessContext{child},
+		"opaque":                     opaqueContext{ctx, child.Done, child.Err},
+	}[argument]
+	_, _ = client.Execute(callContext, nil, stampede.Put{Table: table, Key: "cart"})
 }
 
 func updateHotRow() {
