@@ -36,6 +36,10 @@ A replica now remembers each recovery that it was compared with, and reports it 
 that was recovered again, or that has committed since the command still stops the partition. So does one that they have forgotten in a restart, because the list is only in memory, and a higher lineage's
 `--trust-disks`, whose id no message carries. Each of these loses nothing. The test is `abandoned_side_of_a_conflict_rejoins_only_if_the_chosen_side_has_observed_it`.
 
+A model tester then found that the plan hid that line if ten other partitions preceded it. Such partitions are now listed first, and a closing line counts them
+(`plan_reports_discarded_recoveries_of_any_number_of_partitions`). The manual had also promised a stop for any returning side without that line. But a second group, or a side that kept serving,
+has no recovery of its own, and is replaced like any left-out copy.
+
 ## Servers that a recovery left out
 
 They served old rows while a reachable server knew better. A server sent only the route of a recovered planner on a new connection, and a restart lost the lineage

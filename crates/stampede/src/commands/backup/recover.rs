@@ -22,6 +22,8 @@ use crate::output::{print_json, print_line};
 
 /// The number of partitions that are listed for each remedy, unless the output is JSON.
 const MAX_LISTED_COUNT: usize = 10;
+const DISCARDED_RECOVERY_WARNING: &str =
+    "DISCARDS the commits of another recovery, whose servers do not answer";
 
 /// The arguments of `recover`.
 #[derive(Args)]
@@ -178,14 +180,27 @@ fn format_plan(plan: &RecoveryPlan) -> String {
         let addresses = plan.unreachable_addresses.join(", ");
         lines.push(format!("Addresses of --cluster without an answer: {addresses}."));
     }
-    let mut partitions: Vec<_> = plan.partitions.iter().collect();
-    partitions.sort_by_key(|partition| partition.remedy);
+    lines.extend(format_partitions(&plan.partitions));
+    if let servers @ [_, ..] = &plan.list_servers_to_empty(&plan.partitions, &[])[..] {
+        let servers = format_servers(servers);
+        lines.push(format!("After --accept-data-loss, these servers must be emptied: {servers}."));
+    }
+    lines.join("\n")
+}
+
+/// Returns the lines for each remedy, and the warnings, which also cover the partitions that are not listed.
+fn format_partitions(partitions: &[PartitionPlan]) -> Vec<String> {
+    let (mut lines, mut partitions) = (Vec::new(), Vec::from_iter(partitions));
+    partitions.sort_by_key(|partition| (partition.remedy, !discards_recovery(partition)));
     for group in partitions.chunk_by(|left, right| left.remedy == right.remedy) {
         lines.push(format!("\n{} partitions {}", group.len(), describe_remedy(group[0].remedy)));
         lines.extend(group.iter().take(MAX_LISTED_COUNT).map(|plan| format_partition(plan)));
         if group.len() > MAX_LISTED_COUNT {
             lines.push(format!("  and {} more; --json lists all", group.len() - MAX_LISTED_COUNT));
         }
+    }
+    if let count @ 1.. = partitions.iter().filter(|plan| discards_recovery(plan)).count() {
+        lines.push(format!("\nIn {count} partitions, this plan {DISCARDED_RECOVERY_WARNING}."));
     }
     let mut continuations = partitions.iter().filter_map(|plan| plan.continuation.as_ref());
     if continuations.any(|copy| !copy.conflicting_copies.is_empty()) {
@@ -206,11 +221,13 @@ fn format_plan(plan: &RecoveryPlan) -> String {
                 .to_owned(),
         );
     }
-    if let servers @ [_, ..] = &plan.list_servers_to_empty(&plan.partitions, &[])[..] {
-        let servers = format_servers(servers);
-        lines.push(format!("After --accept-data-loss, these servers must be emptied: {servers}."));
-    }
-    lines.join("\n")
+    lines
+}
+
+/// Returns whether `plan` supersedes a recovery whose servers do not answer.
+fn discards_recovery(plan: &PartitionPlan) -> bool {
+    plan.remedy == Remedy::AcceptDataLoss
+        && plan.continuation.as_ref().is_some_and(|copy| !copy.unreachable_recoveries.is_empty())
 }
 
 fn describe_remedy(remedy: Remedy) -> &'static str {
@@ -250,8 +267,8 @@ fn format_partition(plan: &PartitionPlan) -> String {
             other.server, other.last.index
         )
     }));
-    if plan.remedy == Remedy::AcceptDataLoss && !copy.unreachable_recoveries.is_empty() {
-        conflicts += "\n    DISCARDS the commits of another recovery, whose servers do not answer";
+    if discards_recovery(plan) {
+        conflicts += &format!("\n    {DISCARDED_RECOVERY_WARNING}");
     }
     format!(
         "  {name}: continue from server {} at log index {} with {} rows; unreachable: {}; \
@@ -268,5 +285,50 @@ fn format_servers(servers: &[ServerId]) -> String {
     match servers {
         [] => "none".to_owned(),
         _ => servers.iter().map(ServerId::to_string).collect::<Vec<_>>().join(", "),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_backup::recovery::Continuation;
+    use stampede_protocol::recovery::RecoveryId;
+
+    use super::*;
+
+    /// Formats 30 partitions, of which the last `discarding_count` discard a recovery.
+    fn format_last_discarding(discarding_count: u16) -> String {
+        let create_plan = |index| PartitionPlan {
+            partition: PartitionId(index),
+            remedy: Remedy::AcceptDataLoss,
+            continuation: Some(Continuation {
+                server: ServerId(1),
+                last: Default::default(),
+                committed: Default::default(),
+                row_count: 0,
+                voters: Vec::new(),
+                max_lineage: Default::default(),
+                max_index: 0,
+                version_clock_offset: None,
+                last_commit_time: Default::default(),
+                known_recoveries: Default::default(),
+                conflicting_copies: Vec::new(),
+                unreachable_recoveries: FromIterator::from_iter(
+                    (index + discarding_count >= 30).then(RecoveryId::default),
+                ),
+            }),
+            unreachable_servers: Vec::new(),
+            stateless_servers: Vec::new(),
+        };
+        format_partitions(&Vec::from_iter((0..30).map(create_plan))).join("\n")
+    }
+
+    #[test]
+    fn plan_reports_discarded_recoveries_of_any_number_of_partitions() {
+        assert!(!format_last_discarding(0).contains("DISCARDS"));
+        for count in [1, 15] {
+            let text = format_last_discarding(count);
+            assert!(text.contains(&format!("In {count} partitions, this plan DISCARDS")), "{text}");
+            assert!(text.contains(&format!("  partition {}: ", 30 - count)), "{text}");
+        }
     }
 }
