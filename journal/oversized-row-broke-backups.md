@@ -13,6 +13,9 @@ and the largest page of a feed takes one change of any length.
 up to 3.5 MiB, the most that placeholders could produce. The flag needs `admin`, so the limit holds for applications, and cluster version 2, because 0.2.0 cannot back up the row. All rows must belong to the home,
 so no `Prepare` or intent holds one, and no peer message or disk record has changed. `--merge` still refuses the row, and a line is still limited to 8 MiB, which only megabytes of control characters exceed.
 
+A model tester then found that only the home tested `admin` and the cluster version, so a refused import had already written thousands of rows, and `--dry-run` passed. If the check of the file
+finds such a row, the command now inspects every primary before its first write. That request needs `admin` too, and reports the active version.
+
 **Tests.** `deletions_of_other_rows_do_not_hide_a_row_that_binding_would_make_too_large` failed before the fix. `stored_row_above_the_limit_is_kept` and
 `largest_page_takes_one_row_above_the_limit` cover stored rows. `only_an_administrator_imports_an_oversized_row_and_only_from_an_export` and
 `oversized_puts_are_exempt_only_from_the_row_limit` cover the import.

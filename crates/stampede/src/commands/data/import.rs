@@ -3,6 +3,7 @@
 mod deferred_rows;
 mod hold_batches;
 mod key_expiry;
+mod oversized_rows;
 mod stored_expiry;
 mod write_mode;
 
@@ -29,6 +30,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 
 use self::deferred_rows::DeferredRows;
 use self::key_expiry::KeyExpiry;
+use self::oversized_rows::check_oversized_rows;
 use self::stored_expiry::check_no_row_expires;
 use self::write_mode::{WriteMode, check_no_field_is_removed};
 use crate::cluster_arguments::ClusterArguments;
@@ -121,6 +123,7 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
         (arguments.table.as_deref().zip(comparison_client), DeferredRows::default());
     let counts =
         check_rows(&source, comparison, &mut deferred_rows).await.context("no row was written")?;
+    check_oversized_rows(arguments, &source, client.clone()).await.context("no row was written")?;
     if let Some(client) = client {
         let mut loader = Loader::new(client.clone()).await?;
         loader.allow_oversized_rows();
@@ -310,6 +313,8 @@ struct RowSource {
     schema: Option<CsvSchema>,
     /// A merge is an `update`, which cannot write such a row.
     allows_oversized_rows: bool,
+    /// The first line with a row above the limit, once all rows have been checked.
+    first_oversized_line: OnceLock<u64>,
 }
 
 impl RowSource {
@@ -340,6 +345,7 @@ impl RowSource {
             encoding: arguments.encoding,
             schema: None,
             allows_oversized_rows: !arguments.merge,
+            first_oversized_line: OnceLock::new(),
         };
         if let Some(options) = csv_options {
             source.infer_schema(options).context("no row was written")?;
@@ -384,6 +390,9 @@ impl RowSource {
         };
         let mut put = Transaction::new();
         while let Some(line) = reader.read_row(&mut put).map_err(convert_error)? {
+            if put.allows_oversized_rows() {
+                self.first_oversized_line.get_or_init(|| line);
+            }
             if !consume(&put) {
                 break;
             }

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use stampede_client::{
-    Client, ClientOptions, ErrorCode, Failure, IdempotencyKey, Transaction, TransactionOptions,
+    Client, ClientOptions, ErrorCode, Failure, IdempotencyKey, Row, Transaction, TransactionOptions,
 };
 use stampede_credentials::PRINCIPALS_FILE;
 use stampede_protocol::handshake::AccessLevel;
@@ -301,8 +301,18 @@ async fn only_an_administrator_imports_an_oversized_row_and_only_from_an_export(
     fs::write(&path, export.join("\n")).unwrap();
     let merge = [&import[..], &["--merge"]].concat();
     assert!(run_as(&cluster, "admin", &merge).await.unwrap_err().contains("line 2: row of"));
-    let error = run_as(&cluster, "read-write", &import).await.unwrap_err();
-    assert!(error.contains("admin for importing a row above 1 MiB"), "{error}");
+    let dry_run = [&import[..], &["--dry-run"]].concat();
+    for arguments in [&dry_run[..], &import] {
+        let error = run_as(&cluster, "read-write", arguments).await.unwrap_err();
+        assert!(error.contains("no row was written") && error.contains("line 2: "), "{error}");
+    }
+    // The home refuses the row too, for a client that skips the check of the command.
+    let mut put = Transaction::new();
+    put.put(("pages", "a"), &Row::new().with("text", "x".repeat(1700 << 10)));
+    put.set_allow_oversized_rows(true);
+    let error = connect_client(&cluster, "read-write").await.execute(&put).await.unwrap_err().error;
+    assert!(error.message.contains("admin for importing a row above 1 MiB"), "{error}");
+    run_as(&cluster, "admin", &dry_run).await.unwrap();
     assert_eq!(run_as(&cluster, "admin", &["get", "pages", "a"]).await.unwrap(), "null\n");
     run_as(&cluster, "admin", &import).await.unwrap();
     for key in ["a", "b"] {
