@@ -167,24 +167,25 @@ mod tests {
         assert_eq!(choose_cut(&mut cuts, 60), None);
     }
 
-    /// Polls both partitions 100 times, or only the first. Returns whether the cut is then overdue.
-    fn poll_without_cuts(has_outage: bool, resolved_step_ns: u64) -> bool {
+    /// Polls 200 times, before `outage_end_index` only the first partition. Returns the first poll with an overdue cut.
+    fn poll_without_cuts(outage_end_index: u32, resolved_step_ns: u64) -> Option<u32> {
         let mut cuts = create_cuts([&[], &[]]);
-        for index in 1..100 {
-            for id in if has_outage { 0..1 } else { 0..2 } {
+        (0..200).find(|&index| {
+            for id in if index < outage_end_index { 0..1 } else { 0..2 } {
                 let now = Timestamp(0) + POLL_INTERVAL * index;
                 cuts.record_cuts(PartitionId(id), Some(Vec::new()), now);
             }
             assert_eq!(choose_cut(&mut cuts, 1 + resolved_step_ns * u64::from(index)), None);
-        }
-        cuts.is_overdue()
+            cuts.is_overdue()
+        })
     }
 
     #[test]
     fn cut_is_overdue_only_if_all_partitions_answer_and_resolve() {
         let step_ns = POLL_INTERVAL.as_nanos() as u64;
-        assert!(poll_without_cuts(false, step_ns));
-        assert!(!poll_without_cuts(true, step_ns));
-        assert!(!poll_without_cuts(false, 0));
+        assert_eq!(poll_without_cuts(0, step_ns), Some(8));
+        assert_eq!(poll_without_cuts(100, step_ns), Some(107));
+        assert_eq!(poll_without_cuts(200, step_ns), None);
+        assert_eq!(poll_without_cuts(0, 0), None);
     }
 }

@@ -53,6 +53,12 @@ fn commit_repricings(pair: &mut ClusterPair, group_count: usize, is_late: bool) 
         });
     };
     hold_commits(&mut pair.source, HOME);
+    // A new process takes no cut below its first resolved timestamp, which an intent in partition 2 keeps low.
+    let (other_partitions, mut early_write) = ([2, 3].map(PartitionId), Transaction::new());
+    for partition in other_partitions.into_iter().rev() {
+        early_write.put(("audit", &pair.source.find_key(partition)), &Row::new());
+    }
+    pair.source.execute(1, &early_write).unwrap();
     let mut timestamp = CommitTimestamp::ZERO;
     for group_index in 0..group_count {
         let repricing = create_repricing(&pair.source, group_index);
@@ -60,19 +66,22 @@ fn commit_repricings(pair: &mut ClusterPair, group_count: usize, is_late: bool) 
     }
     // The servers certify a cut. The pending intent of this deposit keeps it below the next one.
     pair.run_for(100);
-    let other_partitions = [2, 3].map(PartitionId);
-    pair.source.execute(1, &create_deposit(&pair.source, &other_partitions)).unwrap();
+    let deposit = pair.source.execute(1, &create_deposit(&pair.source, &other_partitions)).unwrap();
     if is_late {
         pair.source.execute(1, &create_deposit(&pair.source, &[PARTICIPANT])).unwrap();
     }
-    // The standby first stores the intents, and then receives all of their commits in one batch.
+    // The standby first stores the intents, and then receives all of their commits in one batch of a new process.
     pair.run_for(500);
+    pair.kill_process();
     hold_commits(&mut pair.source, other_partitions[0]);
-    // The process is paused, because a new one would take no cut below the pending intent.
-    pair.source.run_for(to_millis(1000));
-    pair.standby.run_for(to_millis(1000));
+    pair.run_for(1000);
+    pair.start_process();
+    pair.run_for(500);
+    assert!(pair.driver.last_cut < Some(timestamp));
+    hold_commits(&mut pair.source, other_partitions[1]);
     pair.wait_for_cut(timestamp);
     pair.run_for(500);
+    assert!(pair.driver.last_cut < Some(deposit.timestamp));
 }
 
 #[track_caller]
