@@ -41,4 +41,11 @@ agreement that a sample supported (`worker_without_samples_follows_no_fast_slew`
 At first an exclusion never ended. A model tester corrected three clocks in turn on links of 30 ms, and two servers then stayed 30 ms early for good. An equally precise sample that permits the host now revokes it
 (`host_that_was_corrected_before_its_peers_is_accepted_on_slow_links`).
 
-All three tests fail without their fix. **Cost.** On links above 10 ms, a new process serves one round trip later. **Remains.** A clock whose error no sample has ever excluded is adopted up to the delay of the links, as no measurement can show it.
+Another tester then had two fast clocks among five revoke each other's exclusion, so it is now kept per peer (`peer_with_the_same_fast_clock_revokes_no_exclusion`).
+
+All four tests fail without their fix. **Cost.** On links above 10 ms, a new process serves one round trip later. **Remains.** A clock whose error no sample has ever excluded is adopted up to the delay of the links, as no measurement can show it.
+
+## Open: a minority of fast clocks can be a local majority
+
+A worker samples only the servers with which it shares partitions. With two fast clocks among five and one correct server down, two correct servers saw a fast majority. After its return they saw a tie, which keeps the old time.
+Commit times led by 119 ms, and `export --as-of` omitted 20 to 53 acknowledged orders. A model tester found this, and no fix was tried. A tie could follow the peers' agreed times, or a worker could sample more peers.

@@ -30,9 +30,25 @@ struct Sample {
     /// When the first pong of `server` arrived.
     connected_at: Timestamp,
     reading: WallClockReading,
+    /// The host's offset that a sample of `server` has excluded, and the shortest round trip of such a sample.
+    exclusion: Option<(i64, Duration)>,
 }
 
 impl Sample {
+    /// Only an equally precise sample that permits `host_us` revokes its exclusion.
+    fn update_exclusion(&mut self, host_us: i64, settings: &Settings) {
+        let round_trip = self.received_at - self.sent_at;
+        let shortest = self.find_exclusion(host_us, settings).unwrap_or(round_trip).min(round_trip);
+        let is_excluded = !self.permits_offset(host_us, settings)
+            || round_trip - shortest > settings.max_clock_offset;
+        self.exclusion = is_excluded.then_some((host_us, shortest));
+    }
+
+    fn find_exclusion(&self, host_us: i64, settings: &Settings) -> Option<Duration> {
+        let (offset_us, round_trip) = self.exclusion?;
+        (!is_far(offset_us, host_us, settings)).then_some(round_trip)
+    }
+
     /// Returns whether the round trip is long, and may be so only because the ping has waited for a connection.
     fn is_preliminary(&self, settings: &Settings) -> bool {
         self.sent_at < self.connected_at
@@ -93,9 +109,6 @@ pub struct AgreedClock {
     step_time: Option<Timestamp>,
     /// The host's offset at the last request for samples.
     sampled_offset_us: i64,
-    /// The host's offset when a sample last excluded it, and the round trip of that sample. One that is as precise
-    /// and permits the offset revokes this.
-    exclusion: Option<(i64, Duration)>,
     needs_samples: bool,
     has_requested_samples: bool,
     /// The consecutive samples that have contradicted the host's clock. A stall can cause one.
@@ -205,15 +218,11 @@ impl AgreedClock {
     ) {
         let previous = self.samples.iter().find(|sample| sample.server == server);
         let connected_at = previous.map_or(now, |sample| sample.connected_at);
-        let sample = Sample { server, sent_at, received_at: now, connected_at, reading };
+        let exclusion = previous.and_then(|sample| sample.exclusion);
+        let mut sample =
+            Sample { server, sent_at, received_at: now, connected_at, reading, exclusion };
         let host_us = self.get_host_offset(now);
-        if !sample.permits_offset(host_us, settings) {
-            self.exclusion = Some((host_us, now - sent_at));
-        } else {
-            self.exclusion.take_if(|(_, round_trip)| {
-                now - sent_at <= *round_trip + settings.max_clock_offset
-            });
-        }
+        sample.update_exclusion(host_us, settings);
         self.samples.retain(|sample| sample.server != server && is_recent(sample, now, settings));
         self.samples.push(sample);
         self.sample_expiry = now + settings.keepalive_interval * SAMPLE_LIFETIME_INTERVAL_COUNT;
@@ -265,7 +274,7 @@ impl AgreedClock {
         };
         // A sample that permits both offsets does not outweigh one that has excluded the host's.
         let is_host_excluded = is_far(host_us, old_us, settings)
-            && self.exclusion.is_some_and(|(offset_us, _)| !is_far(offset_us, host_us, settings));
+            && self.samples.iter().any(|sample| sample.find_exclusion(host_us, settings).is_some());
         let clamp_median = |min_sent_at| {
             let [host_median_us, old_median_us] = [host_us, old_us].map(|anchor_us| {
                 let [low_us, high_us] =

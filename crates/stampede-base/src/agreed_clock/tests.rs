@@ -203,3 +203,16 @@ fn host_that_was_corrected_before_its_peers_is_accepted_on_slow_links() {
         assert_eq!(fixture.measure_error_ms(), expected_ms);
     }
 }
+
+#[test]
+fn peer_with_the_same_fast_clock_revokes_no_exclusion() {
+    let mut fixture = Fixture { host_error_ms: 120, ..Fixture::with_agreement() };
+    fixture.receive_pongs(&[(1, 0), (2, 0), (3, 0)]);
+    for _ in 0..3 {
+        for server in 1..=3 {
+            fixture.receive_pongs(&[(4, 120)]);
+            fixture.receive_late_pong(server, Duration::from_millis(140), 0);
+            assert_eq!(fixture.measure_error_ms(), 0);
+        }
+    }
+}
