@@ -12,6 +12,8 @@
 
 **A regression of this fix.** A model tester read a backlog over 6 Mbit/s with a timeout of 1 s. The pages grew until each fetch was cut off, and the feed stalled for good.
 A shortened timeout now ends no response that is arriving (`feed_backlog_arrives_over_a_link_on_which_a_page_outlasts_the_timeout`).
+With a backlog in many partitions, responses still waited behind each other and were cut off. So a batch that fetches a backlog keeps its own timeouts, and such a call can take 5 s
+(`feed_backlog_of_many_partitions_arrives_although_its_responses_outlast_the_timeout`).
 
 **Test.** `scans_and_feed_calls_end_within_the_timeout_of_their_client`. The former code waited 20 s by its constant, as the tester's script showed.
 

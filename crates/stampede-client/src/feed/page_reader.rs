@@ -144,7 +144,10 @@ impl<'a> PageReader<'a> {
             let ends_round = has_polls && self.cursor.next_index == 0;
             round_count += usize::from(ends_round);
             let remaining_time = timeout.checked_sub(stall_duration).filter(|time| !time.is_zero());
-            let responses = self.send_batch(requests, remaining_time.unwrap_or(timeout)).await;
+            // On a slow link, any response can wait behind the changes of a fetch, whose size suits its own timeout.
+            let max_timeout =
+                if fetch_bytes > 0 { Duration::MAX } else { remaining_time.unwrap_or(timeout) };
+            let responses = self.send_batch(requests, max_timeout).await;
             self.handle_responses(responses)?;
             let PageCursor { round, state, .. } = &mut self.cursor;
             let has_backlog =
@@ -249,7 +252,7 @@ impl<'a> PageReader<'a> {
             encode(&mut bytes, &advance);
             responses.push(async move {
                 let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
-                // The size of a page is adapted to the request's own timeout, so a shorter one lets it arrive.
+                // A poll can carry changes too, so a shortened timeout lets its response arrive.
                 let response = match request.get_timeout() {
                     timeout if timeout <= max_timeout => {
                         client.call_with(Target::Primary(partition), &body, Some(timeout)).await

@@ -260,18 +260,27 @@ fn scans_and_feed_calls_end_within_the_timeout_of_their_client() {
 
 #[test]
 fn feed_backlog_arrives_over_a_link_on_which_a_page_outlasts_the_timeout() {
-    let (mut options, row_count) = (Options::new(1, 3), 3000);
-    options.client_settings.set_timeout(Duration::from_millis(500));
+    read_backlog_over_slow_links(1, 750_000, Duration::from_millis(500));
+}
+
+#[test]
+fn feed_backlog_of_many_partitions_arrives_although_its_responses_outlast_the_timeout() {
+    read_backlog_over_slow_links(64, 80_000, Duration::from_millis(100));
+}
+
+fn read_backlog_over_slow_links(key_count: usize, bytes_per_s: u64, timeout: Duration) {
+    let (mut options, row_count) = (Options { partition_count: 32, ..Options::new(1, 3) }, 3000);
+    options.client_settings.set_timeout(timeout);
     let mut simulation = create_cluster(options);
     stampede_sim::operator::create_feed(&mut simulation, "carts", &["carts"], 1 << 30);
     let row = Row::new().with("note", &*"x".repeat(1000));
     for index in 0..row_count {
         let mut put = Transaction::new();
-        put.put(("carts", "ada", &*index.to_string()), &row);
+        put.put(("carts", &*(index % key_count).to_string(), &*index.to_string()), &row);
         simulation.execute(0, &put).unwrap();
     }
     for server in simulation.list_servers() {
-        simulation.throttle_link(server, Node::Client(1), 750_000);
+        simulation.throttle_link(server, Node::Client(1), bytes_per_s);
     }
     let call = simulation.start_client_call(1, move |client| async move {
         let (mut cursor, mut change_count) = (None, 0);
