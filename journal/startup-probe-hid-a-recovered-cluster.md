@@ -10,6 +10,7 @@ and Kubernetes runs no readiness probe before it has passed. So the Service had 
 **Fix.** `/startupz` equals `/readyz`, unless the process has taken part in a forced election. After one, a missing server does not fail the probe.
 
 **A failed attempt.** At first every restart election counted, since an orderly rollout holds none. A model tester crashed a server during a rollout. The probe then passed for a second while that server caught up, and the next stop cost a quorum.
+The second attempt missed the voters of a lossy recovery, which another tester found.
 
 **Rejected.** `/servingz` as the startup probe lets a rollout stop the next pod before this one has caught up. A probe that only waits for the pod's own copies lets it continue beside a dead server.
 A `preStop` hook that waits for `/readyz` would block scaling to 0. `publishNotReadyAddresses` sends requests to pods that are loading.

@@ -288,8 +288,10 @@ impl Consensus {
         if is_granted && !is_pre_vote {
             // The replica learns of the sync by receiving its own vote, on whichever worker it then is.
             self.timer.is_vote_unsynced = true;
-            // Only an operator can start a restart election without one of the members.
+            // Only an operator can start a lineage, or a restart election without one of the members.
             if matches!(&request.kind, ElectionKind::Restart(voters) if voters.len() < REPLICA_COUNT)
+                || request.last.index == 0
+                    && request.epoch.get_lineage() != Epoch::default().get_lineage()
             {
                 context.record_mark(Mark::ForcedVoteGranted);
             }

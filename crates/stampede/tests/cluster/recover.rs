@@ -118,6 +118,10 @@ async fn a_single_stale_copy_continues_only_if_data_loss_is_accepted() {
     let output = run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
     assert!(output.contains("these servers must be emptied: 3."), "{output}");
     assert!(output.contains("empty their data directories before they run again: 3."), "{output}");
+    for index in 0..2 {
+        let has_started = async || cluster.fetch_path(index, "/startupz").await.unwrap().0 == 200;
+        wait_until("the startup probe passes", has_started).await;
+    }
     let client = cluster.connect().await;
     assert_eq!(
         client.get_status(StatusQuery::Id(lost_id)).await,
