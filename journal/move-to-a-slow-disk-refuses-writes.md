@@ -13,3 +13,5 @@ The throttle of a repeated cutover is off while the target is silent for that lo
 **Tests.** `move_to_a_target_with_slow_syncs_fails_no_write` and `move_to_a_target_whose_disk_stalls_fails_no_write`, which both failed before.
 
 **Cost.** A move to a target that is slower than the writes, and also stalls that long, rolls back instead of finishing. A stall that begins under the throttle still refuses writes until it is detected.
+
+**Open.** A model tester found that a move now rolls back if the writes exceed the target's bandwidth only slightly: 600 KB/s against 4 Mbit/s, in 5 of 5 runs. It refuses no write. No fix was tried.

@@ -42,3 +42,9 @@ The usual round trip was not tried as the period's base: servers do not measure 
 
 Tests: `backup_stays_current_beside_a_risen_delay` and `standby_stays_current_beside_a_risen_delay`. In them the age still reaches about 4 s once, while the capture detects the fault, and over 2 s once more beside the one slow link.
 The longest period outlasts the fault by 5 to 70 s, and a stopped capture by 2 s. A restarted capture detects the fault anew.
+
+## The relays shared a zone
+
+A model tester delayed the packets from one zone to another, and both relays of a target were behind the same delay. A promoted standby lacked the orders of 25 s, and now lacks 0.7 s.
+A reachable target has up to eight relays, evenly spaced among the ids, and fewer above 32 peers, so that a server relays to at most 256. Test: `capture_gets_certified_cuts_beside_slow_links_between_two_of_three_zones`,
+in which 7 of 19 periods gave a cut without the fix.

@@ -146,15 +146,17 @@ impl CutDriver {
                 let (relay_count, last_skipped) = match (peers.is_unreachable(target), is_longest) {
                     (true, true) => (MAX_RELAY_COUNT, None),
                     (true, false) => (RELAY_COUNT, None),
-                    // Each target has other relays, which spreads this traffic.
                     (false, true) if self.peers.len() <= MAX_RELAYED_PEER_COUNT => {
-                        (RELAY_COUNT, Some(target))
+                        let count = RELAY_COUNT * MAX_RELAYED_PEER_COUNT / self.peers.len().max(1);
+                        (count.min(MAX_RELAY_COUNT), Some(target))
                     }
                     (false, _) => continue,
                 };
+                // Each reachable target has other relays, which spreads this traffic. Adjacent ids may share a zone.
+                let step = last_skipped.map_or(1, |_| (self.peers.len() / relay_count).max(1));
                 let later = relays.clone().filter(|&&id| Some(id) > last_skipped);
                 let earlier = relays.clone().filter(|&&id| Some(id) < last_skipped);
-                for &relay in later.chain(earlier).take(relay_count) {
+                for &relay in later.chain(earlier).step_by(step).take(relay_count) {
                     for &notice in &self.notices {
                         let message = PeerMessage::RelayedCut(turn.member, target, notice);
                         outbox.send_immediately(relay, &message);

@@ -239,3 +239,16 @@ fn standby_stays_current_beside_a_risen_delay() {
     check_age_beside_risen_delay(200, 45, false);
     check_age_beside_risen_delay(200, 200, true);
 }
+
+#[test]
+fn capture_gets_certified_cuts_beside_slow_links_between_two_of_three_zones() {
+    let (mut simulation, _) = create_skewed_cluster(2, 6);
+    let (mut capture, servers) = (start_capture(&mut simulation), simulation.list_servers());
+    for (source, destination) in [(2, 0), (2, 1), (3, 0), (3, 1)] {
+        simulation.delay_link(servers[source], servers[destination], to_millis(200));
+    }
+    alternate_commits(&mut simulation, &mut capture, to_millis(3000));
+    let cut_count = alternate_commits(&mut simulation, &mut capture, to_millis(5000));
+    assert!(cut_count >= 15, "cut_count={cut_count}");
+    assert_real_time_order(&capture);
+}
