@@ -322,7 +322,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [two-writable-clusters](two-writable-clusters.md), [undo-guide-left-wrong-prices](undo-guide-left-wrong-prices.md),
   [unnamed-client-used-another-cluster](unnamed-client-used-another-cluster.md), [unwritable-image-block](unwritable-image-block.md),
   [upgrade-changed-an-aborted-answer](upgrade-changed-an-aborted-answer.md), [upgrade-suspended-a-feed](upgrade-suspended-a-feed.md),
-  [workbook-was-reported-as-a-wrong-encoding](workbook-was-reported-as-a-wrong-encoding.md), [writer-rewrote-the-row-of-a-key](writer-rewrote-the-row-of-a-key.md)
+  [workbook-was-reported-as-a-wrong-encoding](workbook-was-reported-as-a-wrong-encoding.md), [wrapped-and-cyclic-contexts](wrapped-and-cyclic-contexts.md),
+  [write-after-the-function-returned](write-after-the-function-returned.md), [writer-rewrote-the-row-of-a-key](writer-rewrote-the-row-of-a-key.md)
 
 ## Designs that lost
 

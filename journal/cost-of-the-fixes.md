@@ -90,3 +90,21 @@ Short key retentions were not measured.
 
 A move is slower because it [compares the copies](duplicates-outvoted-the-correct-copy.md). The rise of the read p99 and of the failover gap was not traced. Nor was the higher saturated rate:
 in an earlier series, 6c2c1c53 itself reached 424 to 443 thousand, and 810f52ac, which has the first half of the fixes, 400 to 435. No request failed in `short-sale`, `kill-production` or `migration`.
+
+A later series ran the same way, on a host whose other tenants took CPU time from all runs but the last of c985f1b0:
+
+| Load | Figure | 6c2c1c53 | c985f1b0 |
+|---|---|---|---|
+| `short-sale=100000` | Checkout p99, ms | 5.8, 6.7, 10.0 | **17.4**, 6.0, 4.5 |
+| | Read p99, ms | 9.6, 11.2, 13.1 | 19.2, 13.0, 9.2 |
+| | CPU per transaction, us | 58.6, 58.5, 58.1 | 59.0, 57.8, 57.5 |
+| `saturated-sale` | Commits a second, thousands | 373, 449, 396 | 348, 394, 457 |
+| `saturated-flash` (void) | Commits a second, thousands | 628, 636, 706 | 680, 626, 845 |
+| `kill-production` | Failover gap, ms | 129, 256, 169 | 260, 285, 181 |
+| | Commits in flight settled, ms | 330, 604, 277 | 405, 490, 588 |
+| | Recovery of the latency, ms | 400, 700, 400 | 500, **1,600**, 800 |
+| `migration` | Move, s | 3.2, 3.5, 2.3 | 3.6, 4.1, 3.6 |
+| | Cutover, ms | 4.2, 5.2, 2.4 | 2.9, 2.7, 3.2 |
+| | CPU per transaction, us | 100.2, 98.1, 95.2 | 108.2, 107.1, 106.2 |
+
+One run of c985f1b0 missed the sale's bound of 10 ms. The failover gap is again longer, and is still not traced. No request failed in `short-sale`, `kill-production` or `migration`.
