@@ -43,7 +43,9 @@ At first an exclusion never ended. A model tester corrected three clocks in turn
 
 Another tester then had two fast clocks among five revoke each other's exclusion, so it is now kept per peer (`peer_with_the_same_fast_clock_revokes_no_exclusion`).
 
-All four tests fail without their fix. **Cost.** On links above 10 ms, a new process serves one round trip later. **Remains.** A clock whose error no sample has ever excluded is adopted up to the delay of the links, as no measurement can show it.
+At first it expired with that peer's sample, so a restart of the peer ended it, which a further tester showed (`exclusion_outlasts_the_silence_of_its_peer`).
+
+All five tests fail without their fix. **Cost.** On links above 10 ms, a new process serves one round trip later. **Remains.** A clock whose error no sample has ever excluded is adopted up to the delay of the links, as no measurement can show it.
 
 ## Open: a minority of fast clocks can be a local majority
 

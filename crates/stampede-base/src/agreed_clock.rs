@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -30,25 +31,9 @@ struct Sample {
     /// When the first pong of `server` arrived.
     connected_at: Timestamp,
     reading: WallClockReading,
-    /// The host's offset that a sample of `server` has excluded, and the shortest round trip of such a sample.
-    exclusion: Option<(i64, Duration)>,
 }
 
 impl Sample {
-    /// Only an equally precise sample that permits `host_us` revokes its exclusion.
-    fn update_exclusion(&mut self, host_us: i64, settings: &Settings) {
-        let round_trip = self.received_at - self.sent_at;
-        let shortest = self.find_exclusion(host_us, settings).unwrap_or(round_trip).min(round_trip);
-        let is_excluded = !self.permits_offset(host_us, settings)
-            || round_trip - shortest > settings.max_clock_offset;
-        self.exclusion = is_excluded.then_some((host_us, shortest));
-    }
-
-    fn find_exclusion(&self, host_us: i64, settings: &Settings) -> Option<Duration> {
-        let (offset_us, round_trip) = self.exclusion?;
-        (!is_far(offset_us, host_us, settings)).then_some(round_trip)
-    }
-
     /// Returns whether the round trip is long, and may be so only because the ping has waited for a connection.
     fn is_preliminary(&self, settings: &Settings) -> bool {
         self.sent_at < self.connected_at
@@ -109,6 +94,9 @@ pub struct AgreedClock {
     step_time: Option<Timestamp>,
     /// The host's offset at the last request for samples.
     sampled_offset_us: i64,
+    /// The peers that have excluded the host's offset, each with that offset and the shortest round trip that has
+    /// done so. Unlike a sample, this outlasts the silence of its peer.
+    exclusions: BTreeMap<ServerId, (i64, Duration)>,
     needs_samples: bool,
     has_requested_samples: bool,
     /// The consecutive samples that have contradicted the host's clock. A stall can cause one.
@@ -218,11 +206,9 @@ impl AgreedClock {
     ) {
         let previous = self.samples.iter().find(|sample| sample.server == server);
         let connected_at = previous.map_or(now, |sample| sample.connected_at);
-        let exclusion = previous.and_then(|sample| sample.exclusion);
-        let mut sample =
-            Sample { server, sent_at, received_at: now, connected_at, reading, exclusion };
+        let sample = Sample { server, sent_at, received_at: now, connected_at, reading };
         let host_us = self.get_host_offset(now);
-        sample.update_exclusion(host_us, settings);
+        self.update_exclusions(&sample, host_us, settings);
         self.samples.retain(|sample| sample.server != server && is_recent(sample, now, settings));
         self.samples.push(sample);
         self.sample_expiry = now + settings.keepalive_interval * SAMPLE_LIFETIME_INTERVAL_COUNT;
@@ -267,14 +253,26 @@ impl AgreedClock {
         }
     }
 
+    /// An exclusion ends when the host's clock changes, or an equally precise sample of its peer permits that clock.
+    fn update_exclusions(&mut self, sample: &Sample, host_us: i64, settings: &Settings) {
+        self.exclusions.retain(|_, (offset_us, _)| !is_far(*offset_us, host_us, settings));
+        let round_trip = sample.received_at - sample.sent_at;
+        let previous = self.exclusions.remove(&sample.server);
+        let shortest = previous.map_or(round_trip, |(_, earlier)| earlier.min(round_trip));
+        if !sample.permits_offset(host_us, settings)
+            || round_trip - shortest > settings.max_clock_offset
+        {
+            self.exclusions.insert(sample.server, (host_us, shortest));
+        }
+    }
+
     /// Returns the new median, or `None` if the first one must wait for another peer.
     fn update_median(&mut self, host_us: i64, now: Timestamp, settings: &Settings) -> Option<i64> {
         let Some(Agreement { median_us: old_us, .. }) = self.agreement else {
             return self.choose_first_median(host_us, now, settings);
         };
         // A sample that permits both offsets does not outweigh one that has excluded the host's.
-        let is_host_excluded = is_far(host_us, old_us, settings)
-            && self.samples.iter().any(|sample| sample.find_exclusion(host_us, settings).is_some());
+        let is_host_excluded = is_far(host_us, old_us, settings) && !self.exclusions.is_empty();
         let clamp_median = |min_sent_at| {
             let [host_median_us, old_median_us] = [host_us, old_us].map(|anchor_us| {
                 let [low_us, high_us] =

@@ -216,3 +216,15 @@ fn peer_with_the_same_fast_clock_revokes_no_exclusion() {
         }
     }
 }
+
+#[test]
+fn exclusion_outlasts_the_silence_of_its_peer() {
+    let mut fixture = Fixture { host_error_ms: 500, ..Fixture::with_agreement() };
+    for index in 0..20 {
+        if !(2..15).contains(&index) {
+            fixture.receive_pongs(&[(2, 0)]);
+        }
+        fixture.receive_late_pong(1, Duration::from_millis(600), 0);
+        assert_eq!(fixture.measure_error_ms(), 0, "index={index}");
+    }
+}
