@@ -27,3 +27,5 @@ With longer waits, each queued request of a frozen client would get a lease of i
 **Tests.** `scheduled_transactions_of_a_frozen_client_delay_others_for_one_lease` and `long_waits_of_a_frozen_client_at_the_scheduler_delay_others_for_one_lease`.
 
 **Cost.** In a long queue, several clients that freeze together cost a lease each. Against a server of 0.2.0, a frozen client's requests there stay for up to a quarter of their remaining timeout.
+
+On eight cores of a partly busy machine, the tester's script passed once with the fix, and once could not reach its rate. It has also passed on idle cores without the fix, so the scenario is the evidence.
