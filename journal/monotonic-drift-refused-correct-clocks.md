@@ -51,3 +51,17 @@ All five tests fail without their fix. **Cost.** On links above 10 ms, a new pro
 
 A worker samples only the servers with which it shares partitions. With two fast clocks among five and one correct server down, two correct servers saw a fast majority. After its return they saw a tie, which keeps the old time.
 Commit times led by 119 ms, and `export --as-of` omitted 20 to 53 acknowledged orders. A model tester found this, and no fix was tried. A tie could follow the peers' agreed times, or a worker could sample more peers.
+
+## Open: one peer keeps a correct clock excluded
+
+A model tester found three regressions of the exclusions, on three servers with a delay of 30 ms each way. A server refused its correct clock and dated commits 30 ms early, so `export --as-of T` held orders that were sent after T.
+Each showed in 3 of 3 runs. The first and the last did not show with a delay of 5 ms.
+
+| Trigger | Wrong exports of 20 | Since |
+|---|--:|---|
+| All clocks are 0.5 s behind. One is corrected, a peer dies, and the remaining one is corrected | 7 | 52b4a2af |
+| All clocks are 0.5 s behind, and only two are corrected | 20 | 3235f469 |
+| One clock is 0.5 s behind. A correct server restarts, and that peer is its nearest | 9 | Between 32e5eb78 and cfc0be31 |
+
+**Cause, from reading.** One exclusion suffices, and a wrong or dead peer never revokes its own. The median then stops at the edge of the correct peers' intervals. In the first case, restarting the affected server ended it.
+No fix was tried. A confirmed step of the median toward the host could end all exclusions. The exclusions stay, because without them a fast clock put commit times 0.5 s ahead, and exports omitted acknowledged orders.
