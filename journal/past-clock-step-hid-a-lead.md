@@ -19,5 +19,16 @@ A lead that has passed stays undetected if neither chain stored a manifest betwe
 **Fix.** Each manifest ends with the wall clock of its writer, which 0.2.0 ignores. The check uses those times if the modification time is over 5 s from both the manifest's cut and that clock. It ignores a modification time that is over a year before the cut.
 The test is `past_lead_is_detected_in_a_copy_without_modification_times`.
 
-**Cost and limits.** For such a copy, the restore reads the later manifests of up to two chains, and a writer whose clock was behind makes it need `--commit-time`. Manifests of 0.2.0 have no such time.
+**Cost and limits.** For such a copy, the restore reads the later manifests of up to two chains, and a writer whose clock was behind makes it need `--commit-time`.
 A copy that was made within 5 s of the cut's time passes for the original.
+
+## Copies of a backup of 0.2.0
+
+**Found by** reading the code. Manifests of 0.2.0 lack the writer's clock, so in a copy without modification times the check found nothing, and the restore omitted the commits.
+
+**No check can detect that lead.** The copy holds only commit times. A step of the clocks leaves the same gap between two cuts as a pause of the backup beside an idle cluster, and a step before the oldest chain leaves none.
+
+**Fix.** The command refuses a time whose manifest has neither the writer's clock nor a modification time within 5 s of its cut, unless it gets `--commit-time`. A restore of the last cut needs no check,
+and prints both flags for its repetition. The test is `time_in_a_copy_of_release_0_2_0_without_modification_times_must_be_a_commit_time`.
+
+**Cost.** Such a copy needs `--commit-time` although its clocks were correct. So does an original at the times that 0.2.0 stored over 5 s late, or if the storage's clock was that wrong. That ends once the retention has removed the chains of 0.2.0.

@@ -63,6 +63,13 @@ pub enum BackupError {
         .0.as_secs()
     )]
     CommitTimesAhead(std::time::Duration),
+    /// Neither a manifest nor its modification time shows whether its cut was ahead of the wall clock.
+    #[error(
+        "cannot check whether commit times were ahead of the wall clock there, because version 0.2.0 wrote that \
+         part of the backup and its modification times do not match its cuts; read the original or a copy with its \
+         modification times, or add --commit-time if the clocks were correct or the time is a commit time"
+    )]
+    UnknownStorageTime,
     /// A later release wrote the file.
     #[error("the backup has format version {found}, but this release reads {supported}")]
     UnsupportedVersion {

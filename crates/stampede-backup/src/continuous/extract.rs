@@ -198,12 +198,10 @@ impl CutSearch {
                 }
                 Some(timestamp) => {
                     if !self.is_commit_time {
-                        check_commit_clock_lead(
-                            location,
-                            (chain, manifest.sequence),
-                            cut.timestamp,
-                        )
-                        .await?;
+                        let own_manifest = (chain, manifest.sequence);
+                        if !check_commit_clock_lead(location, own_manifest, cut.timestamp).await? {
+                            return Err(BackupError::UnknownStorageTime);
+                        }
                         // The clocks may have been corrected only after this chain had ended.
                         if let Some(later_manifest) = self.later_manifest {
                             check_commit_clock_lead(location, later_manifest, timestamp).await?;
@@ -219,12 +217,13 @@ impl CutSearch {
 }
 
 /// Fails if `cut` was ahead of the wall clock when the manifest `sequence` of `chain`, or a later one, was stored.
-/// The commits that were acknowledged by a time then have later commit times (R70).
+/// The commits that were acknowledged by a time then have later commit times (R70). Returns false if the time at
+/// which that manifest was stored is unknown, as in a copy of a backup of release 0.2.0, so that a lead can be hidden.
 async fn check_commit_clock_lead(
     location: &Location,
     (chain, sequence): (Chain, u64),
     cut: CommitTimestamp,
-) -> Result<(), BackupError> {
+) -> Result<bool, BackupError> {
     // The clock of the storage may have been ahead too. The manifests from after its correction then show that.
     let modification_time = location.find_earliest_manifest_time(chain, sequence).await?;
     let (cut_time, mut stored_time) = (Duration::from_nanos(cut.0), get_unix_time());
@@ -242,7 +241,7 @@ async fn check_commit_clock_lead(
     }
     match cut_time.saturating_sub(stored_time) {
         lead if lead >= MAX_COMMIT_CLOCK_LEAD => Err(BackupError::CommitTimesAhead(lead)),
-        _ => Ok(()),
+        _ => Ok(is_time_preserved || manifest.unix_time.is_some()),
     }
 }
 

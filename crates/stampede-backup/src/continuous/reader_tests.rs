@@ -46,7 +46,7 @@ impl TestChain {
             sequence: 0,
             checksum: 0,
             is_legacy: false,
-            unix_time: None,
+            unix_time: Some(crate::file::get_unix_time()),
         }
     }
 
@@ -78,7 +78,7 @@ impl TestChain {
             min_timestamp,
             positions: vec![(PARTITION.0, Some(PartitionPosition { index, recovery_index: 0 }))],
             entries: (!self.is_legacy).then(|| [(PARTITION, vec![entries])].into()),
-            unix_time: self.unix_time,
+            unix_time: self.unix_time.filter(|_| !self.is_legacy),
         };
         content.clear();
         encode(&mut content, &manifest);
@@ -151,7 +151,9 @@ async fn entries_that_release_0_2_0_has_lost_after_a_full_manifest_are_reported(
         chain.is_legacy = false;
         chain.append_manifest(9..=9, 9, 40).await;
 
-        assert_eq!(extract_timestamp(&directory, Some(20)).await.unwrap(), 20);
+        let timestamp = Some(CommitTimestamp(20));
+        let options = ExtractOptions { timestamp, is_commit_time: true, ..Default::default() };
+        assert_eq!(extract_with(&directory, options).await.unwrap(), (20, Vec::new()));
         match extract_timestamp(&directory, None).await {
             Err(BackupError::PossibleGap(gaps)) => assert!(has_gap && gaps.contains("4 to 6")),
             result => assert_eq!((result.unwrap(), has_gap), (40, false)),
@@ -359,6 +361,42 @@ async fn past_lead_is_detected_in_a_copy_without_modification_times() {
         for timestamp in [1500, 2002].map(to_timestamp) {
             let error = extract_timestamp(&directory, Some(timestamp)).await.unwrap_err();
             assert!(matches!(error, BackupError::CommitTimesAhead(_)), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn time_in_a_copy_of_release_0_2_0_without_modification_times_must_be_a_commit_time() {
+    use std::time::{Duration, SystemTime, UNIX_EPOCH};
+    let start_time = crate::file::get_unix_time() - Duration::from_hours(24);
+    let to_timestamp = |seconds| (start_time + Duration::from_secs(seconds)).as_nanos() as u64;
+    for copy_time in [None, Some(SystemTime::now()), Some(UNIX_EPOCH)] {
+        let directory = TempDir::new().unwrap();
+        let mut chain = TestChain { is_legacy: true, ..TestChain::new(&directory, 1, 10) };
+        // All clocks step from 1001 s to 2001 s, and are corrected 2 s later. Then the writer is upgraded.
+        let manifest_times_s =
+            [(1000, 1000), (2001, 2001), (2002, 2002), (2003, 1004), (3000, 3000), (3001, 3001)];
+        for (index, (cut_s, stored_s)) in (0..).zip(manifest_times_s) {
+            let path = directory.path().join(chain.chain.locate_manifest(chain.sequence).as_ref());
+            let stored_time = start_time + Duration::from_secs(stored_s);
+            (chain.is_legacy, chain.unix_time) = (cut_s <= 3000, Some(stored_time));
+            chain.append_manifest(index..=index, index, to_timestamp(cut_s)).await;
+            let modification_time = copy_time.unwrap_or(UNIX_EPOCH + stored_time);
+            fs::File::open(path).unwrap().set_modified(modification_time).unwrap();
+        }
+        let timestamp = to_timestamp(1500);
+        let error = extract_timestamp(&directory, Some(timestamp)).await.unwrap_err();
+        assert!(error.to_string().contains("--commit-time"), "{error}");
+        let options = ExtractOptions {
+            timestamp: Some(CommitTimestamp(timestamp)),
+            is_commit_time: true,
+            ..Default::default()
+        };
+        assert_eq!(extract_with(&directory, options).await.unwrap().0, timestamp);
+        let result = extract_timestamp(&directory, Some(to_timestamp(1000))).await;
+        assert_eq!(result.is_ok(), copy_time.is_none(), "{result:?}");
+        for timestamp in [None, Some(to_timestamp(3001))] {
+            assert_eq!(extract_timestamp(&directory, timestamp).await.unwrap(), to_timestamp(3001));
         }
     }
 }
