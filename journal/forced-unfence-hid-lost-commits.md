@@ -67,7 +67,7 @@ at least one era above the known log. It takes the ordinary skip if the log is o
 **Tests.** `versions_rise_through_any_sequence_of_forced_unfences_and_successors` and `promotion_of_an_older_standby_continues_above_repeated_forced_unfences`.
 
 **Cost.** The successor of a reopened source has the time since the unfence as its margin, instead of 2^43 indexes. It reuses versions if it lacks over 2^22 entries of a partition, and most clocks are so far behind
-that the version clock points into those. A command of 0.2.0 still skips, so a later unfence stays below its successor.
+that the version clock points into those ([below](#clocks-that-point-into-the-lost-entries)). A command of 0.2.0 still skips, so a later unfence stays below its successor.
 
 ## A copy from before a lossy recovery continued lower
 
@@ -88,3 +88,34 @@ and `versions_stay_exact_in_json_through_a_chain_of_400_restores`.
 
 **Fix.** A fence first inspects the partitions, and changes nothing if one is a standby. An unavailable partition delays the other fences by 1 s, and prevents them while a promotion is incomplete.
 The test is `fence_leaves_an_interrupted_promotion_repeatable`.
+
+## A promotion during a new copy skipped twice
+
+**Found by** reading the code, and then shown in the simulator.
+
+**Symptom.** A standby was promoted while it copied its source again after a first forced unfence. Its versions were 1.1e13 above those of the source's next forced unfence, so a consumer would drop that source's changes as repeats.
+
+**Cause.** The promotion combined the highest index of the new image with the metadata and the time of the old cut. It took the skip of the unfence for a log that was ahead of its clock, and skipped again.
+The extended property test then found the same mistake after a lossy recovery of a restored source, which added 2.6e12.
+
+**Fix.** `plan_promotion` recognizes both from the index. One that is below the present version clock is dated at the present. One that a first forced unfence since the cut would yield is continued as a reopened log.
+A record of the new image's metadata would be exact, but a standby at cluster version 1 could not store it.
+
+**Tests.** `forced_unfence_continues_above_a_standby_that_was_promoted_during_its_new_copy`, and `versions_rise_through_any_sequence_of_forced_unfences_and_successors`, whose standbys now know later indexes.
+
+**Cost.** No time and no format. A log can reach those indexes without an unfence, after over 20 lossy recoveries, at least eight with wrong clocks in a restored cluster, or a chain of restores without a version clock. While the clock passes it,
+for about a day, its promotion has the margin of a reopened source: at least 2^22 indexes instead of 2^43.
+
+## Clocks that point into the lost entries
+
+This case stays open, because no choice of indexes prevents it. Let F(t) be the first index of a successor of an old copy, from before any unfence, when the clocks show t.
+
+1. A forced unfence at t must exceed each earlier successor, and each later one must exceed it. Neither knows of the other, so it starts between F(t - 5 s) and F(t + 5 s).
+2. A successor of a copy from after the unfence must precede the next unfence and follow the last, so it lies within 10 s of F too.
+3. A source that was opened at t0 logs consecutive indexes from about F(t0). For any t1, enough entries take it past F(t1 + 10 s).
+4. A successor whose clocks wrongly show t1, and whose copy precedes t1, has exactly the input of one whose source ended at t1. So it starts among those entries.
+
+A steeper F needs more lost entries, but each factor divides the years until versions exceed 2^53. A larger skip for this successor alone is the bug of [the repetition](#a-repetition-lifted-the-source-above-its-backups).
+Clocks that precede the copy itself look like correct clocks after commit times that were ahead, which the table there rejects.
+
+`successor_of_a_reopened_source_reuses_no_version_although_the_clocks_are_behind` is expected to fail.

@@ -44,6 +44,9 @@ const MAX_CLOCK_US: u64 = 1 << 52;
 const MAX_BACKUP_AGE_US: u64 = 1 << 48;
 /// The age does not wrap at 0 if the clock of the backup was ahead by at most this.
 const MAX_BACKUP_CLOCK_SKEW: Duration = Duration::from_secs(30 * 86_400);
+/// Bounds how far a standby's last cut of a fenced source follows the time that the forced unfence has chosen. The
+/// cut advances until a partition opens, and commit times can be ahead.
+const MAX_UNFENCE_CUT_LEAD: Duration = Duration::from_hours(24);
 /// Commands whose times differ by this choose indexes at least `MIN_DATA_LOSS_INDEX_GAP` apart. The earlier
 /// index can include the jitter of both a restore and a recovery.
 pub(crate) const DATA_LOSS_INTERVAL: Duration =
@@ -97,15 +100,41 @@ pub(crate) struct RestoreSource {
 }
 
 impl RestoreSource {
+    /// Like [`Self::plan_continuation`], for a standby. Its `metadata` and its time are those of its cut, but its
+    /// `last_index` can stem from a new image, and so from after a forced recovery or a first forced unfence.
+    pub fn plan_promotion(
+        mut self,
+        unix_time: Duration,
+        rng: &mut impl Rng,
+    ) -> (LogIndex, RestoreMetadata) {
+        // A promotion dates itself one interval back.
+        let (offset, now) = (self.metadata.version_clock_offset, unix_time + DATA_LOSS_INTERVAL);
+        let unfence_offset = get_min_clock_offset(offset).saturating_add(RESTORE_SKIPPED_COUNT);
+        let [min_index, max_index] = [self.unix_time.saturating_sub(MAX_UNFENCE_CUT_LEAD), now]
+            .map(|time| read_version_clock(unfence_offset, time));
+        if offset != 0 && self.last_index <= read_version_clock(offset, now) {
+            // A recovery after the cut has skipped up to the version clock, and not ahead of it.
+            self.unix_time = self.unix_time.max(now);
+        } else if !self.is_reopened() && (min_index..=max_index).contains(&self.last_index) {
+            self.metadata.source_clusters.push(self.cluster);
+            self.metadata.version_clock_offset = unfence_offset;
+        }
+        self.plan_continuation(unix_time, rng)
+    }
+
+    /// Only a forced unfence makes a cluster its own source.
+    fn is_reopened(&self) -> bool {
+        self.metadata.source_clusters.last() == Some(&self.cluster)
+    }
+
     /// Returns the first index and the metadata of a partition that continues this one at `unix_time`.
     pub fn plan_continuation(
         self,
         unix_time: Duration,
         rng: &mut impl Rng,
     ) -> (LogIndex, RestoreMetadata) {
+        let is_reopened = self.is_reopened();
         let RestoreMetadata { mut source_clusters, version_clock_offset, .. } = self.metadata;
-        // Only a forced unfence makes a cluster its own source.
-        let is_reopened = source_clusters.last() == Some(&self.cluster);
         // A promotion dates itself one interval back. A log beyond that shows a wrong clock.
         let max_index = read_version_clock(version_clock_offset, unix_time + DATA_LOSS_INTERVAL);
         let (index, version_clock_offset) = if is_reopened && self.last_index <= max_index {
@@ -140,9 +169,7 @@ pub fn choose_first_index(
     unix_time: Duration,
     rng: &mut impl Rng,
 ) -> LogIndex {
-    // A lossy recovery, before or after the backup, puts a log that was never restored ahead of the wall clock.
-    let min_offset =
-        if version_clock_offset == 0 { RECOVERED_CLOCK_OFFSET } else { version_clock_offset };
+    let min_offset = get_min_clock_offset(version_clock_offset);
     // A version clock orders the restores of all backups of its cluster. If the log has none, or is ahead of it,
     // the age of the backup orders the restores of this one.
     let is_below_clock = version_clock_offset != 0
@@ -153,6 +180,11 @@ pub fn choose_first_index(
         known_index.saturating_add(if is_below_clock { 0 } else { age_us % MAX_BACKUP_AGE_US });
     let skipped_count = RESTORE_SKIPPED_COUNT + rng.random_range(0..MAX_CLOCK_JITTER_US);
     base_index.max(read_version_clock(min_offset, unix_time)).saturating_add(skipped_count)
+}
+
+/// A lossy recovery, before or after a backup, puts a log that was never restored ahead of the wall clock.
+fn get_min_clock_offset(version_clock_offset: u64) -> u64 {
+    if version_clock_offset == 0 { RECOVERED_CLOCK_OFFSET } else { version_clock_offset }
 }
 
 /// Returns the offset of the version clock that shows `first_index` at `unix_time`.

@@ -59,7 +59,7 @@ pub async fn promote_standby(
 }
 
 /// Fails if the clocks of `standby` could not open it at `cut`. It precedes the first change of a command, because
-/// the repetition of a promotion that has begun does not check the source.
+/// a standby cannot follow again once its promotion has begun.
 pub(super) async fn check_clocks(
     standby: &Client,
     cut: CommitTimestamp,
@@ -89,7 +89,7 @@ async fn open_partitions(
             metadata: report.source_metadata,
         };
         let rng = &mut SmallRng::seed_from_u64(client.get_runtime().draw_random());
-        let (first_index, mut metadata) = source.plan_continuation(version_time, rng);
+        let (first_index, mut metadata) = source.plan_promotion(version_time, rng);
         metadata.unix_ms = unix_time.as_millis() as u64;
         let request =
             StandbyRequest::Open(Opening { first_index, metadata, is_lossless, client_generation });

@@ -22,14 +22,17 @@ impl State {
         Self { last_index: 50, unix_time: START_TIME, metadata: RestoreMetadata::default() }
     }
 
-    fn continue_at(&self, unix_time: Duration, rng: &mut SmallRng) -> Self {
-        let source = RestoreSource {
+    fn to_source(&self) -> RestoreSource {
+        RestoreSource {
             cluster: CLUSTER,
             last_index: self.last_index,
             unix_time: self.unix_time,
             metadata: self.metadata.clone(),
-        };
-        let (last_index, metadata) = source.plan_continuation(unix_time, rng);
+        }
+    }
+
+    fn continue_at(&self, unix_time: Duration, rng: &mut SmallRng) -> Self {
+        let (last_index, metadata) = self.to_source().plan_continuation(unix_time, rng);
         Self { last_index, unix_time, metadata }
     }
 
@@ -71,7 +74,15 @@ fn versions_rise_through_any_sequence_of_forced_unfences_and_successors() {
                 let delay = if is_promotion { DATA_LOSS_INTERVAL } else { Duration::ZERO };
                 // A promotion can share the era of a command that has just ended.
                 now += delay;
-                copies.choose(rng).unwrap().continue_at(now - delay, rng).last_index
+                let copy_index = rng.random_range(0..copies.len());
+                let mut copy = copies[copy_index].to_source();
+                if is_promotion {
+                    // The standby may have staged the image of a later state.
+                    copy.last_index = copies[copy_index..].choose(rng).unwrap().last_index;
+                    copy.plan_promotion(now - delay, rng).0
+                } else {
+                    copy.plan_continuation(now, rng).0
+                }
             } else {
                 match action == 2 && can_recover {
                     true => source.recover_at(now, rng),
@@ -112,4 +123,17 @@ fn restore_continues_above_a_later_lossy_recovery_and_forced_unfence() {
     source = source.continue_at(START_TIME + DATA_LOSS_INTERVAL, rng);
     let successor = backup.continue_at(START_TIME + 2 * DATA_LOSS_INTERVAL, rng);
     assert!(successor.last_index > source.last_index, "the restore is below the source");
+}
+
+/// No fix is possible. See `journal/forced-unfence-hid-lost-commits.md`.
+#[test]
+#[should_panic(expected = "reuses a version")]
+fn successor_of_a_reopened_source_reuses_no_version_although_the_clocks_are_behind() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let copy = State::new().continue_at(START_TIME, rng);
+    // After the copy, the source logs 100,000 entries a second for an hour.
+    let last_lost_index = copy.last_index + 360_000_000;
+    // The clocks are then 59 minutes behind.
+    let successor = copy.continue_at(START_TIME + Duration::from_secs(60), rng);
+    assert!(successor.last_index > last_lost_index, "the successor reuses a version");
 }

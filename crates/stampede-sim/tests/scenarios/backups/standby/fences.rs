@@ -249,6 +249,35 @@ fn promotion_of_an_older_standby_continues_above_repeated_forced_unfences() {
 }
 
 #[test]
+fn forced_unfence_continues_above_a_standby_that_was_promoted_during_its_new_copy() {
+    let mut pair = create_pair_with_feed();
+    pair.kill_process();
+    pair.run_source_command(run_forced_unfence);
+    // Every partition stages its new image, but one never gets a cut with it.
+    let drop_count = intercept(&mut pair.standby, Verdict::Drop, |message| {
+        message.partition == PARTICIPANT
+            && matches!(get_standby_request(message), Some(StandbyRequest::Stage(stage))
+                if stage.progress.is_some_and(|progress| progress.cut.is_some()))
+    });
+    pair.start_process();
+    pair.run_for(1000);
+    assert!(drop_count.get() > 0);
+    pair.kill_process();
+    pair.promote_standby();
+    for partition in pair.source.list_partitions() {
+        let indexes =
+            [&pair.source, &pair.standby].map(|cluster| get_last_index(cluster, partition));
+        assert!(indexes[1] > indexes[0], "partition {partition}, indexes {indexes:?}");
+    }
+    assert_unfence_reveals_loss(pair, run_forced_unfence);
+}
+
+fn get_last_index(simulation: &Simulation, partition: PartitionId) -> u64 {
+    let primary = simulation.get_members(partition)[0];
+    simulation.get_replica_status(primary, partition).unwrap().last.index
+}
+
+#[test]
 fn forced_unfence_changes_nothing_while_a_server_lacks_cluster_version_2() {
     let mut options = Options::new(1, 4);
     options.settings.supported_versions.max = ClusterVersion::FIRST;
