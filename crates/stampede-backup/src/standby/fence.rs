@@ -7,10 +7,10 @@ use stampede_client::Client;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClusterId, PartitionId};
-use stampede_protocol::standby::{Role, RoleReport, StandbyRequest};
+use stampede_protocol::standby::{RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 
-use super::{ClusterRoles, StandbyError, call_partition, collect_reports};
+use super::{ClusterRoles, StandbyError, call_partition, collect_reports, is_promotion_pending};
 use crate::cluster::run_with_timeout;
 
 /// An unavailable partition delays the fences of the others by this.
@@ -56,11 +56,7 @@ async fn has_standby_partition(client: &Client) -> Result<bool, StandbyError> {
         let inspection = call_partition(client, PartitionId(partition), &StandbyRequest::Inspect);
         run_with_timeout(client, INSPECTION_TIMEOUT, inspection)
     });
-    let is_incomplete = |report: RoleReport| match report.role {
-        Role::Standby(_) => true,
-        Role::Promoted(promotion) => !promotion.is_complete,
-        Role::Serving | Role::Fenced(_) => false,
-    };
+    let is_incomplete = |report: RoleReport| is_promotion_pending(&report.role);
     if !join_all(inspections).await.into_iter().flatten().flatten().any(is_incomplete) {
         return Ok(false);
     }

@@ -277,6 +277,15 @@ fn has_promotion_begun(role: &Role) -> bool {
         || role.get_standby().is_some_and(|state| state.phase != StandbyPhase::Following)
 }
 
+/// Returns whether `role` is that of a standby, or of a promotion that has steps left.
+fn is_promotion_pending(role: &Role) -> bool {
+    match role {
+        Role::Standby(_) => true,
+        Role::Promoted(promotion) => !promotion.is_complete,
+        Role::Serving | Role::Fenced(_) => false,
+    }
+}
+
 async fn call_partition(
     client: &Client,
     partition: PartitionId,

@@ -15,7 +15,9 @@ use stampede_protocol::transaction::TransactionResponse;
 
 use super::fence::{check_successor, claim_fence, supports_claims};
 use super::promote::check_clocks;
-use super::{ClusterRoles, StandbyError, call_partition, has_promotion_begun};
+use super::{
+    ClusterRoles, StandbyError, call_partition, has_promotion_begun, is_promotion_pending,
+};
 use crate::cluster::run_with_timeout;
 use crate::error::create_response_error;
 
@@ -32,7 +34,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// What a successful check has found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SourceState {
-    /// The command continues an earlier one, or the cluster has no source.
+    /// The promotion is complete, or the cluster has no source.
     Irrelevant,
     /// The fence of every partition is claimed.
     Claimed,
@@ -79,6 +81,20 @@ pub(super) async fn fetch_partition_sources(
     }
 }
 
+/// Returns the clusters whose logs `partition` continues, or will continue once its promotion has opened it.
+async fn fetch_ancestors(
+    client: &Client,
+    partition: PartitionId,
+    report: &RoleReport,
+) -> Result<Vec<ClusterId>, StandbyError> {
+    match report.role.get_standby() {
+        Some(state) => {
+            Ok([&report.source_metadata.source_clusters[..], &[state.claim.source]].concat())
+        }
+        None => fetch_partition_sources(client, partition).await,
+    }
+}
+
 /// Precedes the unplanned promotion of `standby`, and claims the fences that it finds. `source` is a client of
 /// the source's addresses, if those are known. `is_source_stopped` is the operator's statement that a partition
 /// which does not answer will never serve again.
@@ -89,7 +105,8 @@ pub async fn check_source_for_promotion(
 ) -> Result<SourceState, StandbyError> {
     let roles = ClusterRoles::fetch_roles(standby).await?;
     let source_id = roles.find_source().ok_or(StandbyError::NotAStandby)?;
-    if roles.has_promotion_begun() {
+    // The source may serve again since an interrupted call, so only a complete promotion is exempt.
+    if !roles.iterate_roles().any(is_promotion_pending) {
         return Ok(SourceState::Irrelevant);
     }
     let cut = roles.fetch_last_cut(standby).await?.ok_or(StandbyError::NoCut)?;
@@ -98,7 +115,7 @@ pub async fn check_source_for_promotion(
     if let Some(other) = roles.find_other_source_successor(successor) {
         return Err(StandbyError::FenceClaimed(other));
     }
-    let mut ancestors = roles.0[0].source_metadata.source_clusters.clone();
+    let mut ancestors = fetch_ancestors(standby, PartitionId(0), &roles.0[0]).await?;
     ancestors.push(source_id);
     let (inspection, is_advancing, clock_check) = tokio::join!(
         inspect_source(standby, source, &ancestors),
@@ -182,13 +199,7 @@ async fn inspect_source(
     let first_report =
         (reports.iter().zip(0..)).find_map(|(report, index)| Some((report.as_ref()?, index)));
     if let Some((report, index)) = first_report.filter(|_| !ancestors.contains(&id)) {
-        let clusters = match report.role.get_standby() {
-            // Only the opening of a promoted partition records its source.
-            Some(state) => {
-                [&report.source_metadata.source_clusters[..], &[state.claim.source]].concat()
-            }
-            None => fetch_partition_sources(source, PartitionId(index)).await?,
-        };
+        let clusters = fetch_ancestors(source, PartitionId(index), report).await?;
         if !clusters.iter().any(|cluster| ancestors.contains(cluster)) {
             return Err(StandbyError::UnrelatedSource(id));
         }

@@ -1,5 +1,7 @@
 //! Operator commands that are interrupted, repeated or out of order never leave two writable clusters (R63).
 
+mod repetitions;
+
 use rand::Rng;
 use stampede_backup::standby::{
     ClusterRoles, SourceState, check_source_for_retirement, fetch_source_name, remove_claimed_fence,
