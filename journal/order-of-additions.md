@@ -80,8 +80,45 @@ So either those who could observe the commit wait, or the participant's next wri
 
 The planner moves primaries off a slow server, which ends the delay.
 
+## A read from a new primary of the home
+
+A new primary of the home withheld the response of a recovered decision, but held no other output. If the request of its predecessor was lost, a read revealed the commit, and the feed showed the balances 101 and 102 again.
+The gap was found by reading the code, and `feed_keeps_the_order_after_a_read_from_a_new_primary_of_the_home` shows it.
+
+For each such decision, the new primary now asks the known primary of each participant to raise its clocks, and holds its worker's outputs within the same limits. No message or record has changed.
+Asking every replica would also cover an outdated route. That was dropped, because each handover would then stall a worker for a slow or silent follower.
+
+**Cost.** With feeds, a change of primary that recovers such a decision holds its worker for a round trip to those primaries. It takes 20 ms if one of them is suspected, as after the crash of a server with both roles,
+and 200 ms if one is silent but not suspected (`new_primary_of_the_home_awaits_only_the_primary_of_a_participant_and_for_a_limited_time`).
+
+## Why a bounded hold needs clocks
+
+Let the link between the home and the participant fail just after the vote of a transaction T, while both keep their quorums and their clients. One client reads the home twice, and sees T only the second time.
+Another commits a write W to the participant, for which T is still pending. Consider two executions:
+
+| Real-time order | Required order in the feed |
+|---|---|
+| The first read, the decision, the second read, W | T precedes W |
+| W, the first read, the decision, the second read | W precedes T, because T was not committed when W was acknowledged |
+
+The two sides exchange no message, and clients carry none between them. So unless clocks are bounded, each server sees the same events and clock readings in both executions. The feed gets the same order in both, which is wrong in one.
+The second read or W must therefore wait for as long as the link fails, or the order depends on clocks. The first choice lets one failed link stop a partition that has its quorum.
+With a slow link instead of a failed one, the same argument shows that one of the two waits for a message on it, which is the delay [above](#a-slow-participant).
+
+A weaker assumption than today's would suffice: that the participant's monotonic clock does not stop. The home would then hold its outputs for twice the distance from the vote to the commit, which stalls a worker for up to 4 s.
+That was not built. `feed_keeps_the_order_after_a_read_from_a_home_that_cannot_reach_the_participant` is the expected failure.
+
 ## Limits
 
 Two writes that were both prepared before `feed create` reached their partition are not ordered by this rule.
-A new primary of the home has no hold, and that of the old one has a limit. A read can then reveal a commit whose response still waits, as can one of a commit that awaits an acknowledgement.
-The order after such a read needs clocks that differ by less than that change, that limit or 2 s. The order after a response needs no clock.
+
+The order after a response needs no clock. A read can reveal a commit whose response still waits, and the order after that read needs clocks in these cases:
+
+| Case | The clocks must differ by less than |
+|---|---|
+| The home gets no confirmation within the limit of its hold | That limit |
+| A new primary of the home has an outdated route to the participant | The duration of that change |
+| A busy new primary of the home postpones its recovery, and a follower answers a stale read meanwhile | The duration of that change |
+| The participant changes its primary before the `Commit` arrives | 2 s |
+
+Only the first has a test. The others are read from the code.

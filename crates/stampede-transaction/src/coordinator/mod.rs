@@ -580,6 +580,10 @@ impl Coordinator {
                 let awaited = intents.iter().map(|&(partition, _)| (partition, None)).collect();
                 PendingReport::new(context, condition, *timestamp, awaited)
             });
+            if pending.report.is_some() {
+                let peer_clocks = &mut self.attempts.peer_clocks;
+                peer_clocks.hold_recovered_decision(&mut context.messenger, &pending.decision);
+            }
             pending.resend_commits(context, false);
             self.attempts.insert_recovered_decision(context.service.partition, pending);
         }

@@ -15,8 +15,10 @@ use stampede_protocol::commit::ClockFloor;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_state::Decision;
 use stampede_transport::{Destination, FailureDetector, Outbox};
 
+use crate::Messenger;
 use crate::job::Job;
 
 /// The request of one turn to one server.
@@ -50,8 +52,37 @@ impl PeerClocks {
     #[inline]
     pub(super) fn add_waiter(&mut self, server: ServerId, timestamp: CommitTimestamp, job: Job) {
         self.waiters.entry(server).or_default().push_back((timestamp, job));
+        self.add_request(server, timestamp);
+    }
+
+    /// Holds the worker's outputs for `decision` of an earlier primary, whose requests may have been lost. The log
+    /// does not name the servers that have voted, so this asks the known primary of each participant.
+    pub(super) fn hold_recovered_decision(
+        &mut self,
+        messenger: &mut Messenger,
+        decision: &Decision,
+    ) {
+        let (Messenger { turn, view, .. }, timestamp) = (messenger, decision.timestamp);
+        let routes = decision.intents.iter().filter_map(|intent| view.routing.get_route(intent.0));
+        for server in routes.filter_map(|route| route.primary) {
+            if server == turn.member.server {
+                turn.cuts.raise_clock_floor(timestamp);
+            } else {
+                self.add_request(server, timestamp);
+                let hidden_timestamp = turn.hidden_timestamp.get_or_insert(timestamp);
+                *hidden_timestamp = timestamp.min(*hidden_timestamp);
+            }
+        }
+    }
+
+    /// Extends this turn's request to `server`, so that it covers `timestamp`.
+    #[inline]
+    fn add_request(&mut self, server: ServerId, timestamp: CommitTimestamp) {
         match self.requests.iter_mut().find(|request| request.server == server) {
-            Some(request) => request.last_timestamp = timestamp,
+            Some(request) => {
+                request.first_timestamp = request.first_timestamp.min(timestamp);
+                request.last_timestamp = request.last_timestamp.max(timestamp);
+            }
             None => self.requests.push(FloorRequest {
                 server,
                 first_timestamp: timestamp,

@@ -2,9 +2,11 @@
 //!
 //! The first addition commits at a timestamp far ahead of the clocks of [`PARTICIPANT`], whose `Commit` is lost.
 
+use std::time::Duration;
+
 use stampede_client::{IdempotencyKey, StatusQuery, TransactionOptions};
 use stampede_protocol::commit::CommitBody;
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{create_feed, drain_feed};
@@ -12,6 +14,7 @@ use stampede_sim::{Body, Message, Options, Simulation, Ticket, Verdict};
 
 use super::real_time::{create_options, create_split_cluster, is_to_slow_group, set_fast_clocks};
 use super::timestamp_order::{spreads_fast_clock, step_fast_clock_until_reply};
+use super::{create_read, decode_balances};
 use crate::support::*;
 
 /// Shares the servers of [`HOME`].
@@ -293,4 +296,84 @@ fn commit_far_above_its_vote_is_reported_only_once_its_participant_has_logged_it
     replace_primary_of_participant(&mut simulation);
     simulation.execute(2, &shipment).unwrap();
     assert_order_precedes_shipment(&mut simulation);
+}
+
+/// Commits a deposit whose messages to [`PARTICIPANT`] are lost, and replaces the primary of [`HOME`] if
+/// `is_home_killed`. One client then reads the deposit at the home, and another adds after that read. Requests to
+/// raise a clock arrive after `link_delay`, or after the addition if the read is answered sooner.
+fn check_order_after_read(seed: u64, is_home_killed: bool, link_delay: Duration) {
+    let (mut simulation, first) = create_feed_cluster(create_options(seed));
+    isolate_participant_from_fast_clocks(&mut simulation);
+    simulation.start_transaction(1, &first);
+    simulation.run_for(to_millis(2));
+    simulation.set_filter(|message| match message.body {
+        Body::Peer(PeerMessage::Ping(_) | PeerMessage::Pong(_)) => Verdict::Deliver,
+        _ if !is_to_slow_group(message) => Verdict::Deliver,
+        Body::Peer(PeerMessage::RaiseClock(_)) => Verdict::Hold,
+        _ => Verdict::Drop,
+    });
+    if is_home_killed {
+        let old_primary = simulation.find_primary(HOME).unwrap();
+        simulation.kill_server(old_primary);
+        wait_for_new_primary(&mut simulation, HOME, old_primary);
+    }
+    let read = create_read(&simulation, &[HOME]);
+    let read_ticket = simulation.start_transaction(3, &read);
+    if !simulation.run_until(link_delay, |simulation| simulation.has_reply(read_ticket)) {
+        intercept(&mut simulation, Verdict::Drop, is_commit_or_fast_clock);
+        simulation.release_held_messages();
+        let is_answered =
+            simulation.run_until(to_millis(5), |simulation| simulation.has_reply(read_ticket));
+        assert!(is_answered, "the hold has outlasted the confirmations");
+    }
+    assert_eq!(decode_balances(&read, &simulation.wait_for_transaction(read_ticket).unwrap()), [4]);
+    let second = start_second_addition(&mut simulation);
+    simulation.wait_for_transaction(second).unwrap();
+    assert_feed_order(&mut simulation);
+}
+
+#[test]
+fn feed_keeps_the_order_after_a_read_from_a_new_primary_of_the_home() {
+    check_order_after_read(19, true, to_millis(100));
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the feed inverts the additions")]
+fn feed_keeps_the_order_after_a_read_from_a_home_that_cannot_reach_the_participant() {
+    check_order_after_read(20, false, to_millis(2000));
+}
+
+/// Returns for how long the death of its primary stops [`HOME`], whose decision has an unacknowledged `Commit`.
+/// `select_silent_servers` gets the primary and the replicas of [`PARTICIPANT`].
+fn measure_failover_with_pending_decision(
+    select_silent_servers: fn(ServerId, [ServerId; 3]) -> Vec<ServerId>,
+) -> Duration {
+    let (mut simulation, first) = create_feed_cluster(create_options(21));
+    intercept(&mut simulation, Verdict::Drop, is_commit_or_fast_clock);
+    simulation.execute(1, &first).unwrap();
+    let primary = simulation.find_primary(PARTICIPANT).unwrap();
+    let silent_servers = select_silent_servers(primary, simulation.get_members(PARTICIPANT));
+    intercept(&mut simulation, Verdict::Drop, move |message| {
+        matches!(message.body, Body::Peer(PeerMessage::ClockRaised(_)))
+            && silent_servers.iter().any(|&server| message.source == server.into())
+    });
+    let (start_time, old_primary) = (simulation.get_time(), simulation.find_primary(HOME).unwrap());
+    simulation.kill_server(old_primary);
+    let new_primary = wait_for_new_primary(&mut simulation, HOME, old_primary);
+    simulation.execute(2, &create_deposit(&simulation, &[HOME])).unwrap();
+    assert_eq!(simulation.find_primary(HOME), Some(new_primary));
+    simulation.get_time() - start_time
+}
+
+#[test]
+fn new_primary_of_the_home_awaits_only_the_primary_of_a_participant_and_for_a_limited_time() {
+    let usual_pause = measure_failover_with_pending_decision(|_, _| Vec::new());
+    let follower_pause = measure_failover_with_pending_decision(|primary, replicas| {
+        replicas.into_iter().filter(|&server| server != primary).collect()
+    });
+    let primary_pause = measure_failover_with_pending_decision(|primary, _| vec![primary]);
+    let context = format!("pauses: {usual_pause:?}, {follower_pause:?}, {primary_pause:?}");
+    assert!(usual_pause.max(follower_pause) < to_millis(20), "{context}");
+    assert!((to_millis(200)..to_millis(250)).contains(&primary_pause), "{context}");
 }
