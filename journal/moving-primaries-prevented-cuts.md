@@ -42,9 +42,16 @@ The usual round trip was not tried as the period's base: servers do not measure 
 
 Tests: `backup_stays_current_beside_a_risen_delay` and `standby_stays_current_beside_a_risen_delay`. In them the age still reaches about 4 s once, while the capture detects the fault, and over 2 s once more beside the one slow link.
 The longest period outlasts the fault by 5 to 70 s, and a stopped capture by 2 s. A restarted capture detects the fault anew.
+`backup_stays_current_from_the_start_of_a_risen_delay` and `standby_stays_current_from_the_start_of_a_risen_delay` are the expected failures of that first peak, with 3.9 and 3.8 s. With 100 ms on all links it is 5 to 7 s, and with 150 ms about 10 s.
+Those two figures include the time for which the test's own commits delay its polls. No fix was tried: a capture that asked sooner would slow down strict reads after each brief disturbance.
 
 ## The relays shared a zone
 
 A model tester delayed the packets from one zone to another, and both relays of a target were behind the same delay. A promoted standby lacked the orders of 25 s, and now lacks 0.7 s.
 A reachable target has up to eight relays, evenly spaced among the ids, and fewer above 32 peers, so that a server relays to at most 256. Test: `capture_gets_certified_cuts_beside_slow_links_between_two_of_three_zones`,
 in which 7 of 19 periods gave a cut without the fix.
+
+## Every route is slow
+
+With 140 to 300 ms on all links from three of six servers to the other three, no cut was certified in 25 s. `capture_gets_certified_cuts_while_every_route_between_two_zones_is_slow` is the expected failure.
+Cuts did return when all links, or all of one server, had such a delay, although that took up to 25 s. No fix was tried: every output waits for the notices of a cut, so a longer period would hold commits for over 134 ms.

@@ -26,6 +26,8 @@ One showed [a bug](draining-queue-caused-elections.md). In these, the test was w
 A model that wrote none of these replacements compared them with 0.2.0. `assert_for_most_seeds` holds the original seed to the original bound, so all are as strict, except
 `cuts_succeed_beside_a_saturated_worker`. That test now allows its original seed and most others no refusal up to 750 us, and at 900 us one of ten seeds must meet all original assertions.
 **Seed 8 does not at 900 us**: it refuses 622 of 4,000 transfers. So do 9 of 22 other seeds, and 9 of 20 failed the original test.
+`worker_with_a_commit_cost_of_900_us_refuses_no_request` keeps the original assertions as an expected failure. It is no regression: of the seeds 8 to 37, seven fail them today, all by refusals.
+Seven also do in 0.2.0, six by refusals and one with 102 repeated reads. Seed 8 passed there. Some refusals occur without any read, so cuts are not their cause.
 
 **A failed attempt.** Ending a client's long samples early, as a server does, was meant to show an overload sooner. The refusals fell to between 3,400 and 5,200 instead.
 

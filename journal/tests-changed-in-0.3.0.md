@@ -116,7 +116,7 @@ A model reviewer who wrote none of them read these changes, and ran only the las
 
 | Test | Now |
 |---|---|
-| `cuts_succeed_beside_a_saturated_worker` | As strict as in 0.2.0 up to 750 us. [At 900 us](scenarios-that-fail-under-other-seeds.md#offsets-3001-to-3020) another seed may meet the original assertions in place of seed 8 |
+| `cuts_succeed_beside_a_saturated_worker` | As strict as in 0.2.0 up to 750 us. [At 900 us](scenarios-that-fail-under-other-seeds.md#offsets-3001-to-3020) another seed may meet the original assertions in place of seed 8. An expected failure keeps those assertions for seed 8 |
 | `test_repeated_import_returns_a_hold_once` | It has no race. The versions of the two rows must show that the import replaced the hold no later than it wrote the stock |
 | The mutation `restart-before-the-ceiling` | `candidate-ignores-the-ceilings` and `forced-vote-ignores-its-ceiling` each remove one wait. The first passed the bound of 600 ms with 528 to 573, so that is now 520. A restart takes 502 to 505 ms in 248 seeds |
 

@@ -183,23 +183,32 @@ fn get_cut_period(simulation: &Simulation, server: ServerId) -> Duration {
     simulation.iterate_workers(server).next().unwrap().get_environment().turn.cut_status.period
 }
 
+/// Returns a capture with `poll_interval_ms` that has run for a second.
+fn start_polling_capture(simulation: &mut Simulation, poll_interval_ms: u64) -> CaptureDriver {
+    let mut capture = start_capture(simulation);
+    capture.save_position();
+    capture.set_poll_interval(simulation, to_millis(poll_interval_ms));
+    capture.run_for(simulation, to_millis(1000));
+    capture
+}
+
+fn list_links(simulation: &Simulation) -> Vec<(ServerId, ServerId)> {
+    let servers = simulation.list_servers();
+    let pairs =
+        servers.iter().flat_map(|&source| servers.iter().map(move |&target| (source, target)));
+    pairs.filter(|(source, target)| source != target).collect()
+}
+
 /// Delays all links or one by `delay_ms`, beside a capture with `poll_interval_ms`. Its age may exceed 2 s only while
 /// it detects that, and the usual period must return after the delay.
 fn check_age_beside_risen_delay(poll_interval_ms: u64, delay_ms: u64, is_one_link: bool) {
     let (mut simulation, fast_server) = create_skewed_cluster(2, 6);
-    let mut capture = start_capture(&mut simulation);
-    capture.save_position();
-    capture.set_poll_interval(&mut simulation, to_millis(poll_interval_ms));
-    capture.run_for(&mut simulation, to_millis(1000));
-    let mut links = vec![(fast_server, simulation.find_primary(PARTICIPANT).unwrap())];
-    if !is_one_link {
-        let servers = simulation.list_servers();
-        links = servers
-            .iter()
-            .flat_map(|&source| servers.iter().map(move |&target| (source, target)))
-            .collect();
-        links.retain(|(source, target)| source != target);
-    }
+    let mut capture = start_polling_capture(&mut simulation, poll_interval_ms);
+    let links = if is_one_link {
+        vec![(fast_server, simulation.find_primary(PARTICIPANT).unwrap())]
+    } else {
+        list_links(&simulation)
+    };
     for &(source, target) in &links {
         simulation.delay_link(source, target, to_millis(delay_ms));
     }
@@ -251,4 +260,47 @@ fn capture_gets_certified_cuts_beside_slow_links_between_two_of_three_zones() {
     let cut_count = alternate_commits(&mut simulation, &mut capture, to_millis(5000));
     assert!(cut_count >= 15, "cut_count={cut_count}");
     assert_real_time_order(&capture);
+}
+
+/// Delays all links by 45 ms, beside a capture with `poll_interval_ms`, whose age must never exceed 2 s.
+fn check_age_from_start_of_delay(poll_interval_ms: u64) {
+    let (mut simulation, _) = create_skewed_cluster(2, 6);
+    let mut capture = start_polling_capture(&mut simulation, poll_interval_ms);
+    for (source, target) in list_links(&simulation) {
+        simulation.delay_link(source, target, to_millis(45));
+    }
+    let peaks = list_age_peaks(&mut simulation, &mut capture, to_millis(6000));
+    assert_real_time_order(&capture);
+    assert!(peaks.is_empty(), "the age of the newest cut has peaked at {peaks:?}");
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the age of the newest cut has peaked")]
+fn backup_stays_current_from_the_start_of_a_risen_delay() {
+    check_age_from_start_of_delay(500);
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the age of the newest cut has peaked")]
+fn standby_stays_current_from_the_start_of_a_risen_delay() {
+    check_age_from_start_of_delay(200);
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "no cut was certified")]
+fn capture_gets_certified_cuts_while_every_route_between_two_zones_is_slow() {
+    let (mut simulation, _) = create_skewed_cluster(2, 6);
+    let (mut capture, servers) = (start_capture(&mut simulation), simulation.list_servers());
+    for &source in &servers[..3] {
+        for &target in &servers[3..] {
+            simulation.delay_link(source, target, to_millis(160));
+        }
+    }
+    alternate_commits(&mut simulation, &mut capture, to_millis(1000));
+    let cut_count = alternate_commits(&mut simulation, &mut capture, to_millis(9000));
+    assert_real_time_order(&capture);
+    assert!(cut_count > 0, "no cut was certified in 9 s");
 }

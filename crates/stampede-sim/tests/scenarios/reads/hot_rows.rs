@@ -212,6 +212,17 @@ fn cuts_succeed_beside_a_saturated_worker() {
     assert!((8..18).any(is_undisturbed), "every seed refuses requests or repeats 25 reads");
 }
 
+/// An expected failure: see docs/known-issues.md. About one seed in four shows it, so it tries 20.
+#[test]
+#[should_panic(expected = "requests were refused")]
+fn worker_with_a_commit_cost_of_900_us_refuses_no_request() {
+    for seed in 8..28 {
+        let (repetition_count, refusal_counts) = saturate_worker(seed, 900);
+        assert_eq!(refusal_counts, [[0; 2]; 2], "seed={seed}: requests were refused");
+        assert!(repetition_count < 25, "seed={seed}: {repetition_count} reads were repeated");
+    }
+}
+
 #[test]
 fn paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most() {
     for delay in [None, Some(to_millis(1)), Some(to_millis(50))] {
