@@ -262,7 +262,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md), [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md),
   [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md), [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md),
   [draining-queue-caused-elections](draining-queue-caused-elections.md), [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md),
-  [edits-postponed-a-revocation](edits-postponed-a-revocation.md), [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md), [exhausted-inodes](exhausted-inodes.md),
+  [edits-postponed-a-revocation](edits-postponed-a-revocation.md), [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md),
+  [exclusions-kept-correct-clocks-refused](exclusions-kept-correct-clocks-refused.md), [exhausted-inodes](exhausted-inodes.md),
   [expired-key-reported-as-cancelled](expired-key-reported-as-cancelled.md), [explicit-type-hid-an-ambiguous-number](explicit-type-hid-an-ambiguous-number.md),
   [export-mixed-two-instants](export-mixed-two-instants.md), [export-of-an-own-expiry-update](export-of-an-own-expiry-update.md),
   [exported-lifetime-above-the-limit](exported-lifetime-above-the-limit.md), [failed-link-prevented-cuts](failed-link-prevented-cuts.md),
@@ -285,12 +286,12 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md), [late-acknowledgement-of-a-removed-copy](late-acknowledgement-of-a-removed-copy.md),
   [left-out-servers](left-out-servers.md), [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
   [lossless-switchover-expired-uuid-keys](lossless-switchover-expired-uuid-keys.md), [lossy-recovery-repeated-changes](lossy-recovery-repeated-changes.md),
-  [medium-error-prevented-a-start](medium-error-prevented-a-start.md), [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md),
-  [move-to-a-slow-disk-refuses-writes](move-to-a-slow-disk-refuses-writes.md), [moving-primaries-prevented-cuts](moving-primaries-prevented-cuts.md),
-  [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md), [no-state-copy-joined-a-move](no-state-copy-joined-a-move.md),
-  [node-dropped-options-and-fields](node-dropped-options-and-fields.md), [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md),
-  [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md), [oversized-row-broke-backups](oversized-row-broke-backups.md),
-  [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md),
+  [medium-error-prevented-a-start](medium-error-prevented-a-start.md), [minority-of-clocks-was-a-local-majority](minority-of-clocks-was-a-local-majority.md),
+  [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md), [move-to-a-slow-disk-refuses-writes](move-to-a-slow-disk-refuses-writes.md),
+  [moving-primaries-prevented-cuts](moving-primaries-prevented-cuts.md), [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md),
+  [no-state-copy-joined-a-move](no-state-copy-joined-a-move.md), [node-dropped-options-and-fields](node-dropped-options-and-fields.md),
+  [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md), [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md),
+  [oversized-row-broke-backups](oversized-row-broke-backups.md), [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md),
   [parent-context-ended-before-its-child](parent-context-ended-before-its-child.md), [partial-fence-shown-as-fenced](partial-fence-shown-as-fenced.md),
   [past-clock-step-hid-a-lead](past-clock-step-hid-a-lead.md), [piped-import-refused-new-uuids](piped-import-refused-new-uuids.md),
   [placeholder-error-lacked-its-label](placeholder-error-lacked-its-label.md),

@@ -45,5 +45,5 @@ The scenarios of R24 to R39 still make the servers adopt wrong clocks, because s
 
 A pong is about 15 bytes longer, and each read of a socket reads one more clock. `recover` can take 0.5 s and one election timeout longer just after a crash. With over 100 ms between commit clocks, any client's request can wait for a cut.
 
-The majority is that of the servers that share partitions with a worker. If most of those are wrong together, nothing tells that from a correction. The cluster follows them, and `status` reports the lead once they are corrected.
+The majority is that of the [running servers](minority-of-clocks-was-a-local-majority.md). If most of those are wrong together, nothing tells that from a correction. The cluster follows them, and `status` reports the lead once they are corrected.
 A floor of UUID keys that such a time has raised stays, because lowering it would let a deleted key commit again.

@@ -38,30 +38,5 @@ agreement that a sample supported (`worker_without_samples_follows_no_fast_slew`
 | That server restarts before its network works. A plain restart of all servers did it in 2 of about 40 runs | The first ping waited for its connection, so its interval included the fast clock, and one such sample sufficed for the first agreement | A sample with a round trip above 10 ms counts for the first agreement only if its ping followed a pong of that peer | `ping_that_has_waited_for_its_link_confirms_no_fast_host` |
 | One link of that server is delayed by 600 ms, or loses packets | A sample that permitted both the host's clock and the agreed time counted for the host, and outvoted a prompt peer | Once a sample has excluded the host's offset, such samples count for the agreed time, until the host's clock changes | `slow_links_do_not_restore_a_contradicted_host` |
 
-At first an exclusion never ended. A model tester corrected three clocks in turn on links of 30 ms, and two servers then stayed 30 ms early for good. An equally precise sample that permits the host now revokes it
-(`host_that_was_corrected_before_its_peers_is_accepted_on_slow_links`).
-
-Another tester then had two fast clocks among five revoke each other's exclusion, so it is now kept per peer (`peer_with_the_same_fast_clock_revokes_no_exclusion`).
-
-At first it expired with that peer's sample, so a restart of the peer ended it, which a further tester showed (`exclusion_outlasts_the_silence_of_its_peer`).
-
-All five tests fail without their fix. **Cost.** On links above 10 ms, a new process serves one round trip later. **Remains.** A clock whose error no sample has ever excluded is adopted up to the delay of the links, as no measurement can show it.
-
-## Open: a minority of fast clocks can be a local majority
-
-A worker samples only the servers with which it shares partitions. With two fast clocks among five and one correct server down, two correct servers saw a fast majority. After its return they saw a tie, which keeps the old time.
-Commit times led by 119 ms, and `export --as-of` omitted 20 to 53 acknowledged orders. A model tester found this, and no fix was tried. A tie could follow the peers' agreed times, or a worker could sample more peers.
-
-## Open: one peer keeps a correct clock excluded
-
-A model tester found three regressions of the exclusions, on three servers with a delay of 30 ms each way. A server refused its correct clock and dated commits 30 ms early, so `export --as-of T` held orders that were sent after T.
-Each showed in 3 of 3 runs. The first and the last did not show with a delay of 5 ms.
-
-| Trigger | Wrong exports of 20 | Since |
-|---|--:|---|
-| All clocks are 0.5 s behind. One is corrected, a peer dies, and the remaining one is corrected | 7 | 52b4a2af |
-| All clocks are 0.5 s behind, and only two are corrected | 20 | 3235f469 |
-| One clock is 0.5 s behind. A correct server restarts, and that peer is its nearest | 9 | Between 32e5eb78 and cfc0be31 |
-
-**Cause, from reading.** One exclusion suffices, and a wrong or dead peer never revokes its own. The median then stops at the edge of the correct peers' intervals. In the first case, restarting the affected server ended it.
-No fix was tried. A confirmed step of the median toward the host could end all exclusions. The exclusions stay, because without them a fast clock put commit times 0.5 s ahead, and exports omitted acknowledged orders.
+**Cost.** On links above 10 ms, a new process serves one round trip later. A clock whose error no sample has ever excluded is adopted up to the delay of the links, as no measurement can show it.
+The exclusions caused further bugs, and [a range has replaced them](exclusions-kept-correct-clocks-refused.md).

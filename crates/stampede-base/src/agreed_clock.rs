@@ -4,16 +4,19 @@
 //! a clock changes its offset, so a sample of a peer also exposes a later step of the host's clock.
 
 #[cfg(test)]
+mod cluster_tests;
+mod range;
+#[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::iter::repeat_n;
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::wall_clock::{ClockErrors, WallClockReading};
 
+use self::range::OffsetRange;
 use crate::Settings;
 
 /// The year 2200. A later clock counts as unset, because commit timestamps end in 2262.
@@ -40,21 +43,22 @@ impl Sample {
             && self.received_at - self.sent_at > settings.max_clock_offset
     }
 
-    fn permits_offset(&self, offset_us: i64, settings: &Settings) -> bool {
-        !is_far(self.clamp_offset(offset_us, 0), offset_us, settings)
-    }
-
-    /// Returns the offset nearest to `anchor_us` that the peer's host can have, plus `correction_us`.
-    fn clamp_offset(&self, anchor_us: i64, correction_us: i64) -> i64 {
+    /// Returns the offsets that the peer's host can have, plus `correction_us`.
+    fn get_range(&self, correction_us: i64) -> OffsetRange {
         let unix_us = self.reading.host_us.saturating_add(correction_us);
         let [min_us, max_us] =
             [self.received_at, self.sent_at].map(|time| unix_us.saturating_sub(time.0 as i64));
-        anchor_us.max(min_us).min(max_us)
+        OffsetRange { min_us, max_us }
     }
 
-    /// Like [`Self::clamp_offset`], for the peer's agreed time.
-    fn clamp_agreed_offset(&self, anchor_us: i64) -> Option<i64> {
-        Some(self.clamp_offset(anchor_us, self.reading.correction_us?))
+    /// Like [`Self::get_range`], for the peer's agreed time.
+    fn get_agreed_range(&self) -> Option<OffsetRange> {
+        Some(self.get_range(self.reading.correction_us?))
+    }
+
+    /// Returns whether the peer uses the clock of its host.
+    fn is_uncorrected(&self) -> bool {
+        self.reading.correction_us.unwrap_or(0) == 0
     }
 }
 
@@ -94,9 +98,14 @@ pub struct AgreedClock {
     step_time: Option<Timestamp>,
     /// The host's offset at the last request for samples.
     sampled_offset_us: i64,
-    /// The peers that have excluded the host's offset, each with that offset and the shortest round trip that has
-    /// done so. Unlike a sample, this outlasts the silence of its peer.
-    exclusions: BTreeMap<ServerId, (i64, Duration)>,
+    /// When samples were last requested.
+    request_time: Timestamp,
+    /// Whether a sample has excluded the host's clock since then. The servers that share partitions with this worker
+    /// may be a minority of the cluster, so it then asks all.
+    is_disputed: bool,
+    /// While the host's clock is contradicted: its offset, and the narrowest range that the samples have given the
+    /// median since it has had that offset. The range outlasts them, so a slower link does not restore the host.
+    contradiction: Option<(i64, OffsetRange)>,
     needs_samples: bool,
     has_requested_samples: bool,
     /// The consecutive samples that have contradicted the host's clock. A stall can cause one.
@@ -185,7 +194,7 @@ impl AgreedClock {
         is_due
     }
 
-    /// Returns whether all peers should be pinged now, because a clock has stepped.
+    /// Returns whether all servers of the cluster should be pinged now, because a clock has stepped or is disputed.
     #[inline]
     pub fn take_sample_request(&mut self, now: Timestamp, settings: &Settings) -> bool {
         let offset_us = self.get_host_offset(now);
@@ -193,27 +202,39 @@ impl AgreedClock {
             self.sampled_offset_us = offset_us;
             self.needs_samples |= !self.samples.is_empty();
         }
+        self.needs_samples |= (self.is_disputed || self.contradiction.is_some())
+            && now - self.request_time >= settings.keepalive_interval;
+        if self.needs_samples {
+            (self.request_time, self.is_disputed) = (now, false);
+        }
         std::mem::take(&mut self.needs_samples)
     }
 
-    /// Records the `reading` with which `server` has answered the ping from `sent_at`.
+    /// Records the `reading` with which `server` has answered the ping from `sent_at`, in a cluster of `server_count`.
     pub fn record_sample(
         &mut self,
         (server, reading): (ServerId, WallClockReading),
         sent_at: Timestamp,
         now: Timestamp,
+        server_count: usize,
         settings: &Settings,
     ) {
         let previous = self.samples.iter().find(|sample| sample.server == server);
         let connected_at = previous.map_or(now, |sample| sample.connected_at);
         let sample = Sample { server, sent_at, received_at: now, connected_at, reading };
         let host_us = self.get_host_offset(now);
-        self.update_exclusions(&sample, host_us, settings);
+        self.is_disputed |= !sample.get_range(0).permits_offset(host_us, settings);
         self.samples.retain(|sample| sample.server != server && is_recent(sample, now, settings));
         self.samples.push(sample);
-        self.sample_expiry = now + settings.keepalive_interval * SAMPLE_LIFETIME_INTERVAL_COUNT;
-        let Some(median_us) = self.update_median(host_us, now, settings) else { return };
+        self.sample_expiry = now + get_sample_lifetime(settings);
+        let missing_count = server_count.saturating_sub(self.samples.len() + 1);
+        let median = match self.agreement {
+            Some(old) => Some(self.update_median(old.median_us, missing_count, now, settings)),
+            None => self.choose_first_median(missing_count, now, settings),
+        };
+        let Some((median_us, range)) = median else { return };
         let is_contradicted = is_far(host_us, median_us, settings);
+        self.contradiction = is_contradicted.then_some((host_us, range));
         let fallback_us = match self.agreement {
             _ if !is_contradicted => host_us,
             Some(old) if !is_far(old.fallback_us, median_us, settings) => old.fallback_us,
@@ -239,7 +260,9 @@ impl AgreedClock {
     pub fn measure_errors(&self, now: Timestamp, settings: &Settings) -> ClockErrors {
         let own_us = self.get_unix_time(now, settings).as_micros() as i64 - now.0 as i64;
         let samples = self.samples.iter().filter(|sample| is_recent(sample, now, settings));
-        let peer_offsets = samples.clone().filter_map(|sample| sample.clamp_agreed_offset(own_us));
+        let peer_offsets = samples
+            .clone()
+            .filter_map(|sample| Some(sample.get_agreed_range()?.clamp_offset(own_us)));
         // Two servers may be on opposite sides of the median.
         let skews_us = peer_offsets
             .filter(|&peer_us| is_far(peer_us.midpoint(own_us), own_us, settings))
@@ -253,80 +276,89 @@ impl AgreedClock {
         }
     }
 
-    /// An exclusion ends when the host's clock changes, or an equally precise sample of its peer permits that clock.
-    fn update_exclusions(&mut self, sample: &Sample, host_us: i64, settings: &Settings) {
-        self.exclusions.retain(|_, (offset_us, _)| !is_far(*offset_us, host_us, settings));
-        let round_trip = sample.received_at - sample.sent_at;
-        let previous = self.exclusions.remove(&sample.server);
-        let shortest = previous.map_or(round_trip, |(_, earlier)| earlier.min(round_trip));
-        if !sample.permits_offset(host_us, settings)
-            || round_trip - shortest > settings.max_clock_offset
-        {
-            self.exclusions.insert(sample.server, (host_us, shortest));
-        }
-    }
-
-    /// Returns the new median, or `None` if the first one must wait for another peer.
-    fn update_median(&mut self, host_us: i64, now: Timestamp, settings: &Settings) -> Option<i64> {
-        let Some(Agreement { median_us: old_us, .. }) = self.agreement else {
-            return self.choose_first_median(host_us, now, settings);
-        };
-        // A sample that permits both offsets does not outweigh one that has excluded the host's.
-        let is_host_excluded = is_far(host_us, old_us, settings) && !self.exclusions.is_empty();
-        let clamp_median = |min_sent_at| {
-            let [host_median_us, old_median_us] = [host_us, old_us].map(|anchor_us| {
-                let [low_us, high_us] =
-                    find_medians(self.samples.iter(), host_us, anchor_us, (min_sent_at, old_us));
-                old_us.clamp(low_us, high_us)
-            });
-            // On slow links the samples permit both offsets, and the old one drifts with the monotonic clock.
-            if is_host_excluded || is_far(host_median_us, host_us, settings) {
-                old_median_us
-            } else {
-                host_median_us
-            }
-        };
-        let median_us = clamp_median(Timestamp::default());
-        if !is_far(median_us, old_us, settings) {
-            self.step_time = None;
-            return Some(median_us);
-        }
-        // An older sample may show an error that its peer has corrected since.
-        let confirmed_us = self.step_time.map_or(old_us, clamp_median);
-        if is_far(confirmed_us, old_us, settings) {
-            self.step_time = None;
-            return Some(confirmed_us);
-        }
-        self.needs_samples |= self.step_time.is_none();
-        self.step_time.get_or_insert(now);
-        Some(old_us)
-    }
-
-    fn choose_first_median(
+    /// Returns the median that follows `old_us`, and its range.
+    fn update_median(
         &mut self,
-        host_us: i64,
+        old_us: i64,
+        missing_count: usize,
         now: Timestamp,
         settings: &Settings,
-    ) -> Option<i64> {
-        let mut samples = self.samples.iter().filter(|sample| !sample.is_preliminary(settings));
-        if samples.clone().next().is_none() {
-            self.needs_samples |= self.first_sample_time.is_none();
-            self.first_sample_time.get_or_insert(now);
-            return None;
+    ) -> (i64, OffsetRange) {
+        let host_us = self.get_host_offset(now);
+        let old_range = self
+            .contradiction
+            .filter(|&(offset_us, _)| !is_far(offset_us, host_us, settings))
+            .map_or(OffsetRange::UNBOUNDED, |(_, range)| range);
+        let old = (old_us, old_range);
+        let median = compute_median(self.samples.iter(), 0, host_us, old, settings);
+        if !is_far(median.0, old_us, settings) {
+            self.step_time = None;
+            return median;
         }
+        let Some(step_time) = self.step_time else {
+            (self.step_time, self.needs_samples) = (Some(now), true);
+            return old;
+        };
+        // An older sample may show an error that its peer has corrected since. Servers that are down must not block
+        // a correction, so they count only until the samples of the others expire.
+        let samples = self.samples.iter().filter(|sample| sample.sent_at >= step_time);
+        let is_waiting = now - step_time < get_sample_lifetime(settings);
+        let pending_count = self.samples.len() - samples.clone().count()
+            + if is_waiting { missing_count } else { 0 };
+        let confirmed = compute_median(samples, pending_count, host_us, old, settings);
+        if !is_far(confirmed.0, old_us, settings) {
+            return old;
+        }
+        self.step_time = None;
+        confirmed
+    }
+
+    /// Returns the first median and its range, or `None` if it must wait for another peer.
+    fn choose_first_median(
+        &mut self,
+        missing_count: usize,
+        now: Timestamp,
+        settings: &Settings,
+    ) -> Option<(i64, OffsetRange)> {
+        let host_us = self.get_host_offset(now);
+        let is_first_sample = self.first_sample_time.is_none();
         let wait = now - *self.first_sample_time.get_or_insert(now);
-        // A late pong must not put the time ahead, so a contradicted host starts from the lower bounds.
-        let is_confirmed = samples.clone().any(|sample| sample.permits_offset(host_us, settings));
-        let anchor_us = if is_confirmed { host_us } else { i64::MIN };
-        let [low_us, high_us] =
-            find_medians(samples.clone(), host_us, anchor_us, (Timestamp::default(), anchor_us));
-        let peer_us = samples.find_map(|sample| sample.clamp_agreed_offset(anchor_us));
-        match peer_us {
-            Some(peer_us) => Some(peer_us.clamp(low_us, high_us)),
-            // Commit timestamps never fall, so the earlier of two times is the one that can be corrected.
-            None => (!is_far(low_us, high_us, settings) || wait >= settings.failure_timeout)
-                .then_some(low_us),
+        let samples = self.samples.iter().filter(|sample| !sample.is_preliminary(settings));
+        let agreed = samples.clone().find_map(|sample| Some((sample, sample.get_agreed_range()?)));
+        if let Some((sample, range)) = agreed {
+            // A late pong must not put the time ahead, so a contradicted host starts from the lower bound.
+            let is_confirmed = range.permits_offset(host_us, settings);
+            let median_us = if is_confirmed { range.clamp_offset(host_us) } else { range.min_us };
+            // A corrected time is only as exact as the links of that peer.
+            let measured = if sample.is_uncorrected() { range } else { OffsetRange::UNBOUNDED };
+            return Some((median_us, measured));
         }
+        // Most clocks of the cluster decide. Preliminary samples count beside another one, if none disputes the host.
+        let is_undisputed = samples.count() > 0
+            && self
+                .samples
+                .iter()
+                .all(|sample| sample.get_range(0).permits_offset(host_us, settings));
+        let samples =
+            self.samples.iter().filter(|sample| is_undisputed || !sample.is_preliminary(settings));
+        let is_waiting = wait < settings.failure_timeout;
+        let unknown_count = self.samples.len() - samples.clone().count()
+            + if is_waiting { missing_count } else { 0 };
+        let [host_median, lower_median] = [host_us, i64::MIN].map(|anchor_us| {
+            let offsets = list_offsets(samples.clone(), host_us, anchor_us);
+            OffsetRange::compute_median(
+                offsets.chain(repeat_n(OffsetRange::UNBOUNDED, unknown_count)),
+            )
+        });
+        let is_confirmed = !is_far(host_median.min_us, host_us, settings);
+        let median = if is_confirmed { host_median } else { lower_median };
+        let is_bounded = unknown_count <= samples.count();
+        if is_bounded && !(is_waiting && is_far(median.min_us, median.max_us, settings)) {
+            // Commit timestamps never fall, so the earlier of two times is the one that can be corrected.
+            return Some((median.min_us, OffsetRange::UNBOUNDED));
+        }
+        self.needs_samples |= is_first_sample;
+        None
     }
 
     fn is_host_contradicted(&self) -> bool {
@@ -339,20 +371,65 @@ impl AgreedClock {
     }
 }
 
-/// Returns the lower and the upper median. Each sample counts as near to `anchor_us` as its round trip
-/// permits, and one from before `min_sent_at` as `old_us`.
-fn find_medians<'a>(
+/// Returns the median that `samples` give, and its range. `pending_count` further clocks count as `old_us`.
+fn compute_median<'a>(
+    samples: impl Iterator<Item = &'a Sample> + Clone,
+    pending_count: usize,
+    host_us: i64,
+    (old_us, old_range): (i64, OffsetRange),
+    settings: &Settings,
+) -> (i64, OffsetRange) {
+    let pending = repeat_n(OffsetRange::from_offset(old_us), pending_count);
+    let range = if is_far(host_us, old_us, settings) {
+        let ranges = samples.clone().map(|sample| sample.get_range(0));
+        let majority = OffsetRange::compute_median(
+            ranges.chain([OffsetRange::from_offset(host_us)]).chain(pending.clone()),
+        );
+        narrow_range(old_range, majority, samples.clone(), settings)
+    } else {
+        OffsetRange::UNBOUNDED
+    };
+    // On slow links the samples permit both offsets, and the old one drifts with the monotonic clock.
+    let offsets = list_offsets(samples, host_us, host_us).chain(pending);
+    let host_median_us = OffsetRange::compute_median(offsets).clamp_offset(old_us);
+    let is_host_accepted = range.permits_offset(host_us, settings)
+        && (!is_far(host_median_us, host_us, settings) || !is_far(host_us, old_us, settings));
+    if is_host_accepted {
+        (host_median_us, range)
+    } else if range.permits_offset(old_us, settings) {
+        (range.clamp_offset(old_us), range)
+    } else {
+        // Any later offset could put the time ahead.
+        (range.min_us, range)
+    }
+}
+
+/// Returns the range of the median that follows `old_range`, which `majority` replaces only if it excludes it.
+fn narrow_range<'a>(
+    old_range: OffsetRange,
+    majority: OffsetRange,
+    samples: impl Iterator<Item = &'a Sample>,
+    settings: &Settings,
+) -> OffsetRange {
+    let is_kept = majority.permits_range(old_range, settings);
+    let range = if is_kept { old_range.move_into(majority) } else { majority };
+    // One prompt peer decides between offsets that the slower ones all permit.
+    samples
+        .filter(|sample| sample.is_uncorrected())
+        .map(|sample| sample.get_range(0))
+        .filter(|&peer_range| range.permits_range(peer_range, settings))
+        .min_by_key(|peer_range| peer_range.get_width_us())
+        .map_or(range, |peer_range| range.move_into(peer_range).move_into(majority))
+}
+
+/// Lists the offsets of the host and its peers, each of which is as near to `anchor_us` as its round trip permits.
+fn list_offsets<'a>(
     samples: impl Iterator<Item = &'a Sample>,
     host_us: i64,
     anchor_us: i64,
-    (min_sent_at, old_us): (Timestamp, i64),
-) -> [i64; 2] {
-    let peer_offsets = samples.map(|sample| {
-        if sample.sent_at < min_sent_at { old_us } else { sample.clamp_offset(anchor_us, 0) }
-    });
-    let mut offsets: SmallVec<[i64; 16]> = peer_offsets.chain([host_us]).collect();
-    offsets.sort_unstable();
-    [offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]]
+) -> impl Iterator<Item = OffsetRange> {
+    let peer_offsets = samples.map(move |sample| sample.get_range(0).clamp_offset(anchor_us));
+    peer_offsets.chain([host_us]).map(OffsetRange::from_offset)
 }
 
 #[inline]
@@ -361,5 +438,9 @@ fn is_far(first_us: i64, second_us: i64, settings: &Settings) -> bool {
 }
 
 fn is_recent(sample: &Sample, now: Timestamp, settings: &Settings) -> bool {
-    now - sample.received_at < settings.keepalive_interval * SAMPLE_LIFETIME_INTERVAL_COUNT
+    now - sample.received_at < get_sample_lifetime(settings)
+}
+
+fn get_sample_lifetime(settings: &Settings) -> Duration {
+    settings.keepalive_interval * SAMPLE_LIFETIME_INTERVAL_COUNT
 }

@@ -107,17 +107,20 @@ impl Turn {
         self.now = now;
     }
 
-    /// Records the `reading` with which `member` has answered this worker's ping from `sent_at`.
+    /// Records the `reading` with which `member` has answered this worker's ping from `sent_at`, in a cluster
+    /// of `server_count`.
     pub fn record_peer_clock(
         &mut self,
         member: Member,
         reading: WallClockReading,
         sent_at: Timestamp,
+        server_count: usize,
     ) {
         self.agreed_clock.record_sample(
             (member.server, reading),
             sent_at,
             self.now,
+            server_count,
             &self.settings,
         );
         let sample = RateSample { sent_at, received_at: self.now, peer_time: reading.process_time };

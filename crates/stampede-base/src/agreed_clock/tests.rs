@@ -10,6 +10,8 @@ struct Fixture {
     clock: AgreedClock,
     now: Timestamp,
     host_error_ms: i64,
+    /// The servers of the cluster beyond three.
+    extra_server_count: usize,
 }
 
 impl Fixture {
@@ -37,7 +39,7 @@ impl Fixture {
                 ServerId(server),
                 WallClockReading { host_us, correction_us: None, process_time: sent_at },
             );
-            self.clock.record_sample(reading, sent_at, self.now, &Settings::default());
+            self.record_sample(reading, sent_at);
         }
     }
 
@@ -47,8 +49,12 @@ impl Fixture {
         self.advance_time(round_trip);
         let host_us = ORIGIN_US + self.now.0 as i64 - age_ms * 1000;
         let reading = WallClockReading { host_us, correction_us: Some(0), process_time: self.now };
-        let settings = &Settings::default();
-        self.clock.record_sample((ServerId(server), reading), sent_at, self.now, settings);
+        self.record_sample((ServerId(server), reading), sent_at);
+    }
+
+    fn record_sample(&mut self, reading: (ServerId, WallClockReading), sent_at: Timestamp) {
+        let server_count = 3 + self.extra_server_count;
+        self.clock.record_sample(reading, sent_at, self.now, server_count, &Settings::default());
     }
 
     /// Returns the error of the agreed time, rounded to ms.
@@ -134,7 +140,7 @@ fn late_pongs_contradict_no_clock() {
             process_time: Timestamp(100),
         };
         let settings = &Settings::default();
-        fixture.clock.record_sample((server, reading), Timestamp(0), fixture.now, settings);
+        fixture.record_sample((server, reading), Timestamp(0));
         assert_eq!(fixture.measure_error_ms(), 0);
         assert_eq!(fixture.clock.measure_errors(fixture.now, settings), ClockErrors::default());
     }
@@ -226,5 +232,28 @@ fn exclusion_outlasts_the_silence_of_its_peer() {
         }
         fixture.receive_late_pong(1, Duration::from_millis(600), 0);
         assert_eq!(fixture.measure_error_ms(), 0, "index={index}");
+    }
+}
+
+#[test]
+fn contradicted_host_follows_the_drift_of_its_only_peer() {
+    for drift_ms in [1, -1] {
+        let mut fixture = Fixture { host_error_ms: HOUR_MS, ..Fixture::with_agreement() };
+        for index in 0..100 {
+            fixture.advance_time(Duration::from_secs(3));
+            fixture.receive_pongs(&[(1, index * drift_ms)]);
+            assert!(fixture.measure_error_ms().abs_diff(index * drift_ms) <= 10, "index={index}");
+        }
+    }
+}
+
+#[test]
+fn step_waits_for_servers_that_are_down_only_until_samples_expire() {
+    let mut fixture =
+        Fixture { host_error_ms: HOUR_MS, extra_server_count: 6, ..Fixture::with_agreement() };
+    for expected_ms in [0, 0, HOUR_MS] {
+        fixture.receive_pongs(&[(1, HOUR_MS), (2, HOUR_MS)]);
+        assert_eq!(fixture.measure_error_ms(), expected_ms);
+        fixture.advance_time(Duration::from_millis(1100));
     }
 }

@@ -194,7 +194,8 @@ impl Worker {
             PeerMessage::Pong(Heartbeat { worker_index, sent_at, wall_clock }) => {
                 if worker_index == environment.turn.worker_index {
                     if let Some(reading) = wall_clock {
-                        environment.turn.record_peer_clock(sender, reading, sent_at);
+                        let server_count = environment.view.routing.servers.len();
+                        environment.turn.record_peer_clock(sender, reading, sent_at, server_count);
                     }
                     self.handle_pong(sender, sent_at);
                 } else if worker_index < environment.view.info.worker_count {

@@ -188,14 +188,18 @@ impl Worker {
     /// A timer that became due during this turn expires in the next, which first reads what has
     /// arrived meanwhile. The failure detector discounts a stall itself.
     fn expire_timers(&mut self) -> Timestamp {
-        let Environment { turn, peers, outbox, events, .. } = &mut self.environment;
+        let Environment { turn, view, peers, outbox, events, .. } = &mut self.environment;
         peers.check_peers(turn.now, &turn.settings, outbox);
         let has_peers = || peers.iterate_responsive(turn.now).next().is_some();
-        if turn.agreed_clock.take_first_request(has_peers)
-            || turn.agreed_clock.take_sample_request(turn.now, &turn.settings)
-        {
+        if turn.agreed_clock.take_first_request(has_peers) {
             for server in peers.iterate_responsive(turn.now) {
                 peers.send_ping(server, turn.now, outbox);
+            }
+        } else if turn.agreed_clock.take_sample_request(turn.now, &turn.settings) {
+            for &server in view.routing.servers.keys() {
+                if server != turn.member.server && !peers.is_unreachable(server) {
+                    peers.send_ping(server, turn.now, outbox);
+                }
             }
         }
         if peers.take_change() {

@@ -253,3 +253,34 @@ fn isolated_or_drained_server_adopts_no_step_of_its_clock() {
     close_timestamp(&mut simulation);
     simulation.assert_commit_clock_lead(Duration::ZERO);
 }
+
+#[test]
+fn two_fast_clocks_among_five_are_no_majority_while_a_server_restarts() {
+    let mut simulation = create_cluster(Options::new(12, 5));
+    // A worker compares its clock with the members of its partitions, most of which are then wrong.
+    let members = simulation.get_members(HOME);
+    members[1..].iter().for_each(|&server| simulation.step_wall_clock(server, HOUR_US));
+    for server in (1..=5).map(ServerId) {
+        simulation.run_for(3 * SECOND);
+        simulation.kill_server(server);
+        simulation.run_for(4 * SECOND);
+        simulation.start_server(server);
+        simulation.wait_until_healthy();
+        assert_eq!(measure_commit_error_us(&mut simulation), 0, "server {server}");
+        simulation.assert_commit_clock_lead(Duration::ZERO);
+    }
+}
+
+#[test]
+fn two_fast_clocks_among_five_are_no_majority_when_all_servers_start() {
+    let servers = Vec::from_iter((1..=5).map(ServerId));
+    for fast_servers in servers.windows(2) {
+        let mut simulation = create_cluster(Options::new(13, 5));
+        servers.iter().for_each(|&server| simulation.kill_server(server));
+        fast_servers.iter().for_each(|&server| simulation.step_wall_clock(server, HOUR_US));
+        servers.iter().for_each(|&server| simulation.start_server(server));
+        simulation.run_for(3 * SECOND);
+        assert_eq!(measure_commit_error_us(&mut simulation), 0, "servers {fast_servers:?}");
+        simulation.assert_commit_clock_lead(Duration::ZERO);
+    }
+}
