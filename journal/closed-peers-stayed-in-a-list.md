@@ -4,4 +4,6 @@
 
 **Fix.** Closing a connection removes it.
 
+**Cost.** Not measured. Closing a peer's connection scans the list once, which has at most one entry for each open connection of a peer.
+
 **Test.** `closed_peer_is_no_longer_listed_as_active`.
