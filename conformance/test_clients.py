@@ -422,6 +422,20 @@ def test_cancellable_writes_of_one_row_take_linear_memory(run_scenario, client, 
     assert client.get(table, "stock") == {"sold": commit_count, "is_updated": True}
 
 
+@pytest.mark.parametrize("language", ["go"])
+@pytest.mark.xfail(
+    reason="Up to 1,024 running writes, each conflicting write polls the contexts of all others",
+    raises=AssertionError,
+    strict=True,
+)
+def test_writes_of_one_row_with_nested_contexts_share_their_scans(run_scenario, cluster, table):
+    write_count = 1000
+    # Without responses, each write runs until its timeout.
+    with cluster.lose_responses(after_request=table.encode()):
+        [poll_count] = run_scenario("count_context_polls", write_count, REQUEST_TIMEOUT_MS)
+    assert int(poll_count) < 100 * write_count
+
+
 @pytest.mark.parametrize("language", ["java"])
 def test_cancelled_call_whose_function_waits_is_collected(run_scenario):
     assert run_scenario("drop_cancelled_call") == ["collected"]

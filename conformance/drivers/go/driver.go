@@ -47,6 +47,7 @@ func main() {
 		"overwrite_drafts":     overwriteDrafts,
 		"write_with_context":   writeWithContext,
 		"update_hot_row":       updateHotRow,
+		"count_context_polls":  countContextPolls,
 		"cancel_function":      cancelFunction,
 		"read_stale_reference": readStaleReference,
 		"read_under_lock":      readUnderLock,
@@ -422,6 +423,33 @@ func updateHotRow() {
 	runtime.ReadMemStats(&statistics)
 	fmt.Println(statistics.TotalAlloc)
 	fmt.Println(commitCount.Load())
+}
+
+// countingContext counts the calls of Err.
+type countingContext struct {
+	context.Context
+	pollCount *atomic.Int64
+}
+
+func (c countingContext) Err() error {
+	c.pollCount.Add(1)
+	return c.Context.Err()
+}
+
+// countContextPolls starts argument writes of one row with four nested contexts each, and prints how often the
+// client has polled the innermost ones.
+func countContextPolls() {
+	var pollCount atomic.Int64
+	runTasks(requireValue(strconv.Atoi(argument)), func(int) {
+		callContext := ctx
+		for depth := 0; depth < 4; depth++ {
+			child, cancel := context.WithCancel(callContext)
+			defer cancel()
+			callContext = child
+		}
+		_, _ = client.Execute(countingContext{callContext, &pollCount}, nil, stampede.Put{Table: table, Key: "cart"})
+	})
+	fmt.Println(pollCount.Load())
 }
 
 func cancelFunction() {
