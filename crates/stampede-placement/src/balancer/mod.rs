@@ -144,10 +144,37 @@ fn find_stale_servers(
     servers.filter(|id| cluster.servers[id].reported_at < min_report_time).collect()
 }
 
+/// The result is infinite if no running server has reported, as after a stall of the planner's own server.
 fn compute_median_work_rate(cluster: &Cluster) -> f32 {
     let running = cluster.servers.values().filter(|server| !server.is_down(cluster.now));
     let mut rates: Vec<_> =
         running.flat_map(|server| &server.workers).map(|load| load.work_rate).collect();
-    let median_index = (rates.len() - 1) / 2;
-    *rates.select_nth_unstable_by(median_index, f32::total_cmp).1
+    let Some(last_index) = rates.len().checked_sub(1) else { return f32::INFINITY };
+    *rates.select_nth_unstable_by(last_index / 2, f32::total_cmp).1
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_protocol::routing::{RoutingTable, ServerInfo};
+
+    use super::*;
+    use crate::cluster::REPORT_TIMEOUT;
+    use crate::record::ServerMode;
+
+    #[test]
+    fn decision_moves_nothing_if_every_server_is_down() {
+        let (id, start) = (ServerId(1), Timestamp(1));
+        let mut cluster =
+            Cluster::new(std::iter::empty(), &RoutingTable::default(), 0, Duration::MAX, start);
+        cluster.set_server(ServerInfo { id, ..ServerInfo::default() }, ServerMode::Active);
+        let load = WorkerLoad { is_saturated: true, busy_fraction: 1.0, ..WorkerLoad::default() };
+        cluster.get_server_mut(id).workers = vec![load];
+        let workers = vec![WorkerReport { load, ..WorkerReport::default() }];
+        let overloads = BTreeMap::from([(id, Overload { since: start, workers })]);
+        let mut balancer = Balancer { overloads, decision_at: Some(start), ..Balancer::default() };
+
+        cluster.now = start + REPORT_TIMEOUT;
+        assert!(balancer.poll_moves(&cluster, 1.0, |_| {}).is_empty());
+        assert_eq!(balancer.get_deadline(), Timestamp::NEVER);
+    }
 }
