@@ -1,8 +1,14 @@
 //! The floors of a promoted partition follow from the entry that opens it (R33).
 
 use stampede_backup::recovery::{Remedy, plan_partition};
+use stampede_protocol::recovery::ReplicaRequest;
 
 use super::*;
+
+fn get_request_body<'a>(message: &'a Message) -> Option<&'a RequestBody<'a>> {
+    let Body::Request(request) = &message.body else { return None };
+    Some(&request.body)
+}
 
 #[test]
 fn lost_ids_are_expired_although_all_servers_restart_before_the_partitions_open() {
@@ -35,26 +41,53 @@ fn lost_ids_are_expired_although_all_servers_restart_before_the_partitions_open(
 
 #[test]
 fn lost_uuid_never_commits_after_a_promotion_with_slow_clocks_that_ends_at_the_opening() {
-    let mut pair = ClusterPair::new();
-    pair.kill_process();
-    let key = create_uuid_key(&mut pair.source);
-    assert_eq!(execute_deposit(&mut pair.source, &key), Ok(false));
-    pair.run_for(1);
-    let standby = &mut pair.standby;
-    // The clocks fall behind once the command has chosen its time. Its last steps then refuse them.
-    let open_count = intercept(standby, Verdict::Hold, |message| {
-        matches!(get_standby_request(message), Some(StandbyRequest::Open(_)))
-    });
-    let ticket = start_promotion(standby);
-    // The servers learn the new generation only with their next report, which can take a second.
-    standby.wait_until("the command opens a partition", |_| open_count.get() > 0);
-    set_server_clocks(standby, SLOW_CLOCK_OFFSET_US);
-    standby.clear_filter();
-    standby.release_held_messages();
-    assert_clocks_refused(standby.wait_for_client_call(ticket));
-    set_server_clocks(standby, 0);
-    standby.restart_client(1, 0);
-    assert_eq!(execute_deposit(standby, &key), Err(ErrorCode::KeyExpired));
+    for is_corrected_before_last_step in [false, true] {
+        let mut pair = ClusterPair::new();
+        pair.kill_process();
+        let key = create_uuid_key(&mut pair.source);
+        assert_eq!(execute_deposit(&mut pair.source, &key), Ok(false));
+        pair.run_for(1);
+        let standby = &mut pair.standby;
+        // The clocks fall behind once the command has chosen its time.
+        let open_count = intercept(standby, Verdict::Hold, |message| {
+            matches!(get_standby_request(message), Some(StandbyRequest::Open(_)))
+        });
+        let ticket = start_promotion(standby);
+        // The servers learn the new generation only with their next report, which can take a second.
+        standby.wait_until("the command opens a partition", |_| open_count.get() > 0);
+        set_server_clocks(standby, SLOW_CLOCK_OFFSET_US);
+        if is_corrected_before_last_step {
+            let inspection_count = intercept(standby, Verdict::Hold, |message| {
+                matches!(
+                    get_request_body(message),
+                    Some(RequestBody::Replica(ReplicaRequest::Inspect))
+                )
+            });
+            standby.release_held_messages();
+            standby.wait_until("the command reads the clocks", |_| inspection_count.get() > 0);
+            set_server_clocks(standby, 0);
+        }
+        // Only the entry that opens a partition can raise its floor.
+        let floor_count = intercept(standby, Verdict::Drop, |message| {
+            matches!(
+                get_request_body(message),
+                Some(RequestBody::Transaction(TransactionRequest::RaiseKeyFloor(_)))
+            )
+        });
+        standby.release_held_messages();
+        if is_corrected_before_last_step {
+            standby.wait_until("the command raises a floor", |_| floor_count.get() > 0);
+        } else {
+            assert_clocks_refused(standby.wait_for_client_call(ticket));
+            set_server_clocks(standby, 0);
+        }
+        standby.restart_client(1, 0);
+        assert_eq!(
+            execute_deposit(standby, &key),
+            Err(ErrorCode::KeyExpired),
+            "is_corrected_before_last_step {is_corrected_before_last_step}"
+        );
+    }
 }
 
 #[test]
