@@ -27,6 +27,52 @@ const SHORT_LAG: Duration = Duration::from_millis(10);
 /// acknowledgements, so a lag above this multiple is a growing backlog.
 const BACKLOG_FACTOR: u64 = 2;
 
+/// Separates the time that entries queue for the successor from its constant delays. At a low bandwidth, a
+/// backlog that prevents the handover is far below `caught_up_bytes`.
+struct QueueMeter {
+    /// The successor's match index, and when it was first observed.
+    last_advance: (LogIndex, Timestamp),
+    /// The longest interval between two advances, which is at least the duration of a sync.
+    max_advance_interval: Duration,
+    /// The lowest usual round trip, because the pings may queue too.
+    min_round_trip: Duration,
+    max_lag: Duration,
+}
+
+impl QueueMeter {
+    fn new(now: Timestamp) -> Self {
+        Self {
+            last_advance: (0, now),
+            max_advance_interval: Duration::ZERO,
+            min_round_trip: Duration::MAX,
+            max_lag: Duration::ZERO,
+        }
+    }
+
+    fn record_sample(
+        &mut self,
+        index: LogIndex,
+        lag: Duration,
+        round_trip: Duration,
+        now: Timestamp,
+    ) {
+        self.max_advance_interval = self.max_advance_interval.max(now - self.last_advance.1);
+        if index != self.last_advance.0 {
+            self.last_advance = (index, now);
+        }
+        self.min_round_trip = self.min_round_trip.min(round_trip);
+        self.max_lag = self.max_lag.max(lag);
+    }
+
+    /// Returns the part of the longest lag that a round trip and two syncs, the running one and the entry's
+    /// own, do not explain.
+    fn compute_queueing_delay(&self) -> Duration {
+        self.max_lag
+            .saturating_sub(self.min_round_trip)
+            .saturating_sub(2 * self.max_advance_interval)
+    }
+}
+
 /// A handover in progress.
 pub struct Handover {
     pub successor: Member,
@@ -38,6 +84,7 @@ pub struct Handover {
     has_backlog_grown: bool,
     /// Whether the successor was ever silent for longer than a handover tolerates, as with a slow disk.
     has_stalled: bool,
+    queue: QueueMeter,
     stage: Stage,
 }
 
@@ -61,6 +108,7 @@ impl Handover {
             start_lag: Duration::MAX,
             has_backlog_grown: false,
             has_stalled: false,
+            queue: QueueMeter::new(turn.now),
             stage: Stage::Preparing { sample_index: commit_index, sample_time: turn.now },
         }
     }
@@ -82,8 +130,10 @@ impl Handover {
 
     /// Returns whether fewer writes would let the successor keep up. They shorten neither a constant
     /// delay nor a stall.
-    pub fn is_limited_by_throughput(&self) -> bool {
-        self.has_backlog_grown && !self.has_stalled
+    pub fn is_limited_by_throughput(&self, turn: &Turn) -> bool {
+        // The margin exceeds the variation of a constant delay.
+        let is_queued = self.queue.compute_queueing_delay() > turn.settings.handover_timeout / 2;
+        (self.has_backlog_grown || is_queued) && !self.has_stalled
     }
 
     /// Takes the next step, at the end of a turn. The announcement waits for the call after the
@@ -105,6 +155,10 @@ impl Handover {
                 || match_index < copy.log.get_base().index;
             self.has_stalled |= !successor.is_advancing(context.turn);
         }
+        let round_trip = context.peers.compute_round_trip(self.successor.server);
+        if let Stage::Preparing { sample_time, .. } = self.stage {
+            self.queue.record_sample(match_index, now - sample_time, round_trip, now);
+        }
         match self.stage {
             Stage::Preparing { sample_index, sample_time } if match_index >= sample_index => {
                 let lag = now - sample_time;
@@ -116,7 +170,6 @@ impl Handover {
                 self.stage = Stage::Preparing { sample_index: commit_index, sample_time: now };
                 if match_index >= commit_index || lag <= tolerated_lag {
                     // The log's tail and the election each need a round trip.
-                    let round_trip = context.peers.compute_round_trip(self.successor.server);
                     self.deadline = now
                         + settings.handover_timeout
                         + 2 * round_trip.min(settings.failure_timeout);

@@ -177,7 +177,7 @@ impl MembershipChange {
             let is_throttled = if *is_cutover_repeated {
                 learner.is_advancing(turn)
             } else {
-                learner.get_image_count() > MAX_IMAGE_COUNT && !learner.has_stalled_image(turn)
+                learner.get_image_count() > MAX_IMAGE_COUNT && !learner.has_stalled_copy(turn)
             };
             *throttle = is_throttled.then(|| throttle.unwrap_or(WriteThrottle::new(log)));
             throttle.as_mut().is_some_and(|throttle| throttle.update_credit(learner, log))

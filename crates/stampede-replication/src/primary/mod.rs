@@ -885,8 +885,8 @@ impl Primary {
         };
         context.record_mark(Mark::HandoverAbandoned);
         context.shared.changed_routes.push(partition);
-        let can_throttle_help =
-            context.peers.is_live(handover.successor) && handover.is_limited_by_throughput();
+        let can_throttle_help = context.peers.is_live(handover.successor)
+            && handover.is_limited_by_throughput(context.turn);
         self.membership.handle_failed_handover(handover.successor.server, can_throttle_help);
     }
 

@@ -313,15 +313,17 @@ impl Progress {
     /// copies an image that has not stalled.
     pub fn is_advancing(&self, turn: &Turn) -> bool {
         match self.state {
-            FollowerState::Image => !self.has_stalled_image(turn),
+            FollowerState::Image => !self.has_stalled_copy(turn),
             _ => turn.now - self.last_advance < turn.settings.handover_timeout,
         }
     }
 
-    /// Returns whether the follower's image has stopped growing, or if its last failed one had.
-    pub fn has_stalled_image(&self, turn: &Turn) -> bool {
-        let stall = self.get_image().map(|_| turn.now - self.lag.image_advance_time);
-        stall.unwrap_or_default().max(self.lag.previous_image_stall)
+    /// Returns whether the follower's image has stopped growing, or if its last failed one had, or if it has
+    /// been silent for as long since its image.
+    pub fn has_stalled_copy(&self, turn: &Turn) -> bool {
+        let advance_time =
+            self.get_image().map_or(self.last_advance, |_| self.lag.image_advance_time);
+        (turn.now - advance_time).max(self.lag.previous_image_stall)
             >= turn.settings.failure_timeout * STALL_TIMEOUT_FACTOR
     }
 

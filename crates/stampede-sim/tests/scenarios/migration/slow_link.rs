@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use stampede_core::replication::ReplacementStage;
 use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::admin::status::MovePhase;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::{Row, Transaction};
@@ -45,14 +47,19 @@ fn throttle_target_links(Migration { simulation, target, .. }: &mut Migration) {
     }
 }
 
+fn create_put(simulation: &Simulation) -> Transaction {
+    let (key, mut put) = (simulation.find_key(PARTITION), Transaction::new());
+    put.put(("writes", &key), &Row::new().with("padding", "x".repeat(ROW_BYTES as usize)));
+    put
+}
+
 /// Offers `bytes_per_s` in an open loop until `is_complete` holds, and waits for every reply.
 fn write_until(
     simulation: &mut Simulation,
     bytes_per_s: u32,
     is_complete: impl Fn(&Simulation) -> bool,
 ) -> WriteSummary {
-    let (key, mut put) = (simulation.find_key(PARTITION), Transaction::new());
-    put.put(("writes", &key), &Row::new().with("padding", "x".repeat(ROW_BYTES as usize)));
+    let put = create_put(simulation);
     let (deadline, mut writes) = (simulation.get_time() + Duration::from_secs(90), Vec::new());
     while !is_complete(simulation) {
         assert!(simulation.get_time() < deadline, "timed out\n{}", simulation.describe_cluster());
@@ -123,6 +130,73 @@ fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary() {
         write_until(simulation, 4 * LINK_BYTES_PER_S, |simulation| simulation.has_reply(ticket));
         simulation.wait_for_planner(ticket).unwrap();
     }
+}
+
+#[test]
+fn move_finishes_when_the_write_rate_slightly_exceeds_a_low_bandwidth() {
+    for (link_bytes_per_s, bytes_per_s) in
+        [(500_000, 520_000), (500_000, 550_000), (500_000, 600_000), (200_000, 300_000)]
+    {
+        let mut migration = Migration::new(Options::new(5, 5));
+        let Migration { simulation, source, target, .. } = &mut migration;
+        simulation.throttle_link(*source, *target, link_bytes_per_s);
+        let (ticket, simulation) = (migration.start(), &mut migration.simulation);
+        write_until(simulation, bytes_per_s, |simulation| simulation.has_reply(ticket));
+        let result = simulation.wait_for_planner(ticket).map(drop);
+        assert_eq!(result, Ok(()), "bytes_per_s = {bytes_per_s} of {link_bytes_per_s}");
+    }
+}
+
+#[test]
+fn move_to_a_target_with_a_long_round_trip_fails_no_write() {
+    for bytes_per_s in [100_000, 500_000, 2_000_000] {
+        let mut migration = Migration::new(Options::new(5, 5));
+        // The round trip grows in steps, so that no silence makes a server suspect the target.
+        for step in 1..=6 {
+            add_round_trip(&mut migration.simulation, migration.target, to_millis(50 * step));
+            migration.simulation.run_for(to_millis(300));
+        }
+        // The move may finish or roll back.
+        move_under_writes(&mut migration, bytes_per_s, to_millis(1500)).ok();
+    }
+}
+
+#[test]
+fn disk_stall_of_a_throttling_target_refuses_writes_for_at_most_the_stall_timeout() {
+    for phase in [MovePhase::Copying, MovePhase::CatchingUp, MovePhase::Cutover] {
+        let mut migration = create_migration();
+        throttle_target_links(&mut migration);
+        let ticket = migration.start();
+        let Migration { mut simulation, source, target, .. } = migration;
+        let (put, mut writes) = (create_put(&simulation), Vec::new());
+        let mut is_throttled = false;
+        while !is_throttled || find_move_phase(&simulation, source) != Some(phase) {
+            assert!(!simulation.has_reply(ticket), "the move has ended before phase {phase:?}");
+            writes.push(simulation.start_transaction(1, &put));
+            simulation.run_for(Duration::from_secs(1) * ROW_BYTES / (4 * LINK_BYTES_PER_S));
+            for write in Vec::from_iter(writes.extract_if(.., |write| simulation.has_reply(*write)))
+            {
+                is_throttled |= simulation.wait_for_transaction(write).is_err();
+            }
+        }
+        simulation.set_disk_condition(target, DiskCondition::Stalled);
+        // An image grows until the target's buffers are full.
+        let buffering_time = to_millis(if phase == MovePhase::Copying { 1200 } else { 0 });
+        write_for(&mut simulation, LINK_BYTES_PER_S, buffering_time + to_millis(1100));
+        let end_time = simulation.get_time() + Duration::from_secs(3);
+        let is_complete = |simulation: &Simulation| simulation.get_time() >= end_time;
+        let summary = write_until(&mut simulation, LINK_BYTES_PER_S, is_complete);
+        assert_eq!(summary.failed_count, 0, "phase = {phase:?}: {summary:?}");
+        simulation.wait_for_planner(ticket).unwrap_err();
+    }
+}
+
+fn find_move_phase(simulation: &Simulation, source: ServerId) -> Option<MovePhase> {
+    Some(match get_primary_report(simulation, source).replacement?.stage {
+        ReplacementStage::Copying(_) => MovePhase::Copying,
+        ReplacementStage::CatchingUp => MovePhase::CatchingUp,
+        ReplacementStage::Joint => MovePhase::Cutover,
+    })
 }
 
 #[test]
