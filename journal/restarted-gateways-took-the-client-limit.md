@@ -12,6 +12,7 @@ and only then creates its own client, which must still connect. In a large clust
 
 **Rejected.** Moving a principal while its client is idle: under steady load it never is.
 
-**Limit.** After a cluster has grown severalfold, the earlier writing clients still exceed their share until a restart.
+**Limit.** After a cluster has grown severalfold, the earlier writing clients still exceed their share until a restart
+(`idle_writing_clients_return_to_their_share_after_the_cluster_has_grown`, an expected failure). Dropping one would let a later write pass an unknown one, unless its client has no write left to settle.
 
-**Test.** `writer_gets_its_client_only_once_the_size_of_the_cluster_is_known`.
+**Tests.** `writer_gets_its_client_only_once_the_size_of_the_cluster_is_known`. On real processes, `read_does_not_use_the_cluster_client_of_an_earlier_write` fails if a write skips the assignment.

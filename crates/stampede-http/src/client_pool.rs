@@ -132,6 +132,26 @@ mod tests {
         assert!(pool.lock_state().indexes[0].values().eq(&[0, 0]));
     }
 
+    /// An open bug: see `journal/restarted-gateways-took-the-client-limit.md`.
+    #[tokio::test]
+    #[should_panic(expected = "the pool exceeds max_count")]
+    async fn idle_writing_clients_return_to_their_share_after_the_cluster_has_grown() {
+        let (pool, _listener) = create_pool();
+        let principals = ["a", "b"].map(|name| create_principal(name, "first"));
+        for (server_count, max_count) in [(3, 4), (12, 1)] {
+            pool.max_count.store(max_count, Ordering::Relaxed);
+            for principal in principals {
+                pool.assign_writer_index(principal, server_count);
+                pool.get_client(principal, true).unwrap();
+            }
+            let client_count = pool.lock_state().clients.iter().flatten().count();
+            assert!(
+                client_count <= max_count,
+                "the pool exceeds max_count = {max_count} with {client_count} clients"
+            );
+        }
+    }
+
     #[tokio::test]
     async fn reads_and_writes_of_each_principal_keep_their_own_client() {
         let (pool, _listener) = create_pool();

@@ -2,6 +2,7 @@
 
 mod access;
 mod bulk_reads;
+mod client_pool;
 mod dashboard;
 mod delayed_requests;
 mod limits;
