@@ -88,7 +88,7 @@ Short key retentions were not measured.
 | | Cutover, ms | 2.8, 3.5, 2.8 | 6.0, 21.3, 2.7 |
 | | CPU per transaction, us | 98.0, 94.4, 99.2 | 105.3, 107.5, 104.1 |
 
-A move is slower because it [compares the copies](duplicates-outvoted-the-correct-copy.md). The rise of the read p99 and of the failover gap was not traced. Nor was the higher saturated rate:
+A move is slower because it [compares the copies](duplicates-outvoted-the-correct-copy.md). The rise of the read p99 was not traced. Nor was the higher saturated rate:
 in an earlier series, 6c2c1c53 itself reached 424 to 443 thousand, and 810f52ac, which has the first half of the fixes, 400 to 435. No request failed in `short-sale`, `kill-production` or `migration`.
 
 A later series ran the same way, on a host whose other tenants took CPU time from all runs but the last of c985f1b0:
@@ -107,4 +107,28 @@ A later series ran the same way, on a host whose other tenants took CPU time fro
 | | Cutover, ms | 4.2, 5.2, 2.4 | 2.9, 2.7, 3.2 |
 | | CPU per transaction, us | 100.2, 98.1, 95.2 | 108.2, 107.1, 106.2 |
 
-One run of c985f1b0 missed the sale's bound of 10 ms. The failover gap is again longer, and is still not traced. No request failed in `short-sale`, `kill-production` or `migration`.
+One run of c985f1b0 missed the sale's bound of 10 ms. The failover gap is again longer. No request failed in `short-sale`, `kill-production` or `migration`.
+
+### The move and the failover gap in the simulator
+
+One program ran on the simulators of 6c2c1c53 and of 9fb8610e with the fix of [the small write excess](move-to-a-slow-disk-refuses-writes.md).
+
+| An idle move, with turns of 100 us | Figure | 6c2c1c53 | Later |
+|---|---|---|---|
+| 10 MB | Image, ms | 102 | 102 |
+| | From the image to the joint configuration, ms | 2 | 17 |
+| 50 MB | Image, ms | 511 | 511 |
+| | From the image to the joint configuration, ms | 1 | 74 |
+
+The whole difference lies after the image, and equals one turn for each 64 KiB, which is one unpaced comparison. Version 0.2.0 skipped it if the target had copied the replaced member.
+It [keeps a diverged copy from becoming the primary](duplicates-outvoted-the-correct-copy.md), so it stays.
+
+| The planner's server of three is killed, 40 seeds | Commit gap of 6c2c1c53: median, p90, longest, ms | Later |
+|---|---|---|
+| Idle | 5.0, 5.5, 5.8 | 5.3, 5.6, 5.8 |
+| Under the random workload | 136, 136, 136 | 135, 136, 137 |
+| Also with a follower paused for 110 ms and 1,000 commits in flight, as in `bench failover` | 245, 325, 485 | 206, 325, 365 |
+| The same with turns and commits of 100 us | 246, 286, 325 | 246, 286, 365 |
+
+So no fix adds a wait or a round trip to these failovers. The simulator does not charge for longer code, and a cost in CPU time is therefore not excluded. Nor is chance: the real ranges overlap,
+and the gap of 6c2c1c53 alone varied from 102 to 256 ms.

@@ -24,7 +24,11 @@ servers without a common partition do not watch each other.
 **Test.** `drain_finishes_without_a_link_to_the_only_target`, which failed before.
 
 **Cost.** One more handover for each remaining primary of such a server. If the failed link joins the only target and a primary that stays, the move is still repeated until the link returns, and so is a repair
-(`drain_finishes_without_a_link_from_a_remaining_primary_to_the_only_target`, an expected failure). A handover would let it finish, but leave two members without a link, so it was not built.
+(`drain_finishes_without_a_link_from_a_remaining_primary_to_the_only_target`, an expected failure).
+
+**Tried.** In that test, a handover to the third member lets the drain finish, but leaves two members without a link. When the third member was then killed, the partition committed nothing for the remaining 60 s.
+While the drain waits, the partition survives the loss of any one server, so the planner does not make that handover. An operator can, with `migrate`. A repair would gain a copy by it, but that was not built:
+the planner does not know why a move has failed, and returns the role to the preferred primary.
 
 ## A blocked drain showed no reason
 
