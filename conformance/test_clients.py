@@ -395,6 +395,14 @@ def test_write_commits_if_the_parent_of_its_context_delegates_to_a_descendant(
     assert client.get(table, "cart") == {}
 
 
+@pytest.mark.parametrize("language", ["go"])
+def test_write_commits_if_the_parent_of_its_context_delegates_to_a_cancelled_context(
+    run_scenario, client, table
+):
+    run_scenario("write_with_context", "reassigned")
+    assert client.get(table, "cart") == {}
+
+
 OPAQUE_CONTEXT_FAILURE = pytest.mark.xfail(
     reason="The client cannot find the ancestors of this context",
     raises=AssertionError,
@@ -404,7 +412,7 @@ OPAQUE_CONTEXT_FAILURE = pytest.mark.xfail(
 
 @pytest.mark.parametrize("language", ["go"])
 @pytest.mark.parametrize(
-    "context", ["valueless", pytest.param("opaque", marks=OPAQUE_CONTEXT_FAILURE)]
+    "context", ["valueless", "many_siblings", pytest.param("opaque", marks=OPAQUE_CONTEXT_FAILURE)]
 )
 def test_write_is_not_sent_after_an_ancestor_of_its_wrapped_context_has_ended(
     run_scenario, client, table, context

@@ -5,11 +5,17 @@ import (
 	"reflect"
 )
 
-// contextChain is a context, followed by the ancestors whose end will end it.
+// contextChain is a context, followed by the ancestors whose end can end it.
 //
 // A parent closes its channel before it cancels its children. So a goroutine can wake and start a write
 // while the Err of a child is still nil.
-type contextChain []context.Context
+type contextChain []contextLink
+
+type contextLink struct {
+	ctx context.Context
+	// isSynchronous is true if ctx cancels its children itself, and false if their goroutines follow its channel.
+	isSynchronous bool
+}
 
 // maxWrapperDepth bounds the search through contexts that embed each other, which can form a cycle.
 const maxWrapperDepth = 64
@@ -41,38 +47,32 @@ func findCancelContextKey() any {
 // buildContextChain returns an empty chain if ctx cannot end.
 func buildContextChain(ctx context.Context) contextChain {
 	var chain contextChain
-	indexes := map[<-chan struct{}]int{}
-	for ; ctx != nil && ctx.Done() != nil; ctx = findParentContext(ctx) {
-		if index, isCycle := indexes[ctx.Done()]; isCycle {
-			// A parent now delegates to one of its descendants, as gin.Context can. The end of that
-			// descendant must not cancel the write.
-			if index == 0 || isCancelContext(chain[index]) {
-				index++
-			}
-			return chain[:index]
+	// A parent can delegate to one of its descendants, as gin.Context does.
+	isVisited := map[<-chan struct{}]bool{}
+	for ctx != nil && ctx.Done() != nil && !isVisited[ctx.Done()] {
+		isVisited[ctx.Done()] = true
+		owner, depth := findChannelOwner(ctx)
+		if owner != nil && depth == 0 && len(chain) > 0 {
+			chain = append(chain, contextLink{owner, true})
+		} else {
+			chain = append(chain, contextLink{ctx, false})
 		}
-		indexes[ctx.Done()] = len(chain)
-		chain = append(chain, ctx)
+		ctx = getEmbeddedContext(owner)
 	}
 	return chain
 }
 
-// isCancelContext returns whether ctx is the result of context.WithCancel or context.WithDeadline itself.
-func isCancelContext(ctx context.Context) bool {
-	name := reflect.TypeOf(ctx).String()
-	return name == "*context.cancelCtx" || name == "*context.timerCtx"
-}
-
-// findParentContext returns nil if it finds no context of the package context that owns the channel of ctx.
-func findParentContext(ctx context.Context) context.Context {
+// findChannelOwner returns the context of the package context that owns the channel of ctx, or nil, and the
+// number of wrappers that hide it from Value.
+func findChannelOwner(ctx context.Context) (context.Context, int) {
 	done := ctx.Done()
 	for depth := 0; depth <= maxWrapperDepth && ctx != nil && ctx.Done() == done; depth++ {
 		if owner, _ := ctx.Value(cancelContextKey).(context.Context); owner != nil && owner.Done() == done {
-			return getEmbeddedContext(owner)
+			return owner, depth
 		}
 		ctx = getEmbeddedContext(ctx)
 	}
-	return nil
+	return nil, 0
 }
 
 // getEmbeddedContext returns nil unless ctx is a struct that embeds context.Context, or a pointer to one.
@@ -93,12 +93,27 @@ func getEmbeddedContext(ctx context.Context) context.Context {
 	return embedded
 }
 
-// getError returns the error of the innermost context that has ended, or nil.
+// getError returns the error of a context that has ended the first one or will end it, or nil.
+//
+// The error of a synchronous ancestor proves nothing, because a parent can delegate to another context since its
+// child was created. So the chain waits until that ancestor has cancelled its real children.
 func (c contextChain) getError() error {
-	for _, ctx := range c {
-		if err := ctx.Err(); err != nil {
+	for _, link := range c {
+		if link.isSynchronous && link.ctx.Err() != nil {
+			waitForChildren(link.ctx)
+		}
+	}
+	for _, link := range c {
+		if err := link.ctx.Err(); err != nil && !link.isSynchronous {
 			return err
 		}
 	}
 	return nil
+}
+
+// waitForChildren returns once ctx, which has ended, has cancelled its children. It holds its mutex until then,
+// and a new child takes that mutex.
+func waitForChildren(ctx context.Context) {
+	_, cancel := context.WithCancel(ctx)
+	cancel()
 }

@@ -397,13 +397,37 @@ func writeWithContext() {
 	defer cancelChild()
 	cancelParent()
 
+	server, cancelServer := context.WithCancel(ctx)
+	defer cancelServer()
+	reassignedRequest := &requestContext{server}
+	reassigned, cancelReassigned := context.WithCancel(reassignedRequest)
+	defer cancelReassigned()
+	reassignedRequest.Context = parent
+
 	callContext := map[string]context.Context{
+		"reassigned":                 reassigned,
 		"cycle":                      inner,
 		"cycle_with_cancelled_child": outer,
 		"valueless":                  valuelessContext{child},
 		"opaque":                     opaqueContext{ctx, child.Done, child.Err},
 	}[argument]
+	if argument == "many_siblings" {
+		callContext = cancelParentOfMany()
+	}
 	_, _ = client.Execute(callContext, nil, stampede.Put{Table: table, Key: "cart"})
+}
+
+// cancelParentOfMany returns one of many children as soon as their parent has closed its channel.
+func cancelParentOfMany() context.Context {
+	requireValue(client.Execute(ctx, untilSettled, stampede.Delete{Table: table, Key: "absent"}))
+	parent, cancelParent := context.WithCancel(ctx)
+	children, cancelFunctions := make([]context.Context, 200_000), make([]context.CancelFunc, 200_000)
+	for index := range children {
+		children[index], cancelFunctions[index] = context.WithCancel(&requestContext{parent})
+	}
+	go cancelParent()
+	<-parent.Done()
+	return children[0]
 }
 
 func updateHotRow() {
