@@ -6,6 +6,9 @@
 
 **Fix.** The error is returned without a settlement, like the other errors that say nothing about the operations.
 
-**Test.** `change_of_the_cluster_is_not_recorded_under_the_key`.
+Another tester found the same in `transact`: a read failed with that error, the function passed it on, and its failure was recorded after the restore. That closed 16 and 28 of 48 keys.
+Such a read now ends the attempt with its own error, as one with `unauthenticated` does.
+
+**Tests.** `change_of_the_cluster_is_not_recorded_under_the_key` and `read_that_fails_with_cluster_changed_leaves_the_key_open`.
 
 **Cost.** None.

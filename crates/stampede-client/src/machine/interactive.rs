@@ -536,8 +536,10 @@ impl InteractiveState {
 
     fn report_fetch_error(&mut self, error: Error) -> Step {
         let failure = self.create_failure(error);
-        // The token may be valid again by the end of the attempt, which would then close the key.
-        if failure.is_retryable() || failure.error.code == ErrorCode::Unauthenticated {
+        // The token may be valid again, or a restore complete, by the end of the attempt, which would then close the key.
+        if failure.is_retryable()
+            || matches!(failure.error.code, ErrorCode::Unauthenticated | ErrorCode::ClusterChanged)
+        {
             self.fetch_failure = Some(failure.clone());
         }
         Step::Emit(InteractiveEvent::Read(Err(failure)))

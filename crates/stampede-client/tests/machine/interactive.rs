@@ -236,6 +236,31 @@ fn read_that_fails_with_unauthenticated_leaves_the_key_open() {
 }
 
 #[test]
+fn read_that_fails_with_cluster_changed_leaves_the_key_open() {
+    let mut harness = Harness::with_seeds(&[1, 2, 3], Default::default());
+    harness
+        .clusters
+        .extend((1..=3).map(|server| (server, ClusterId::from_name(ClusterName(0), 0))));
+    let options = TransactionOptions::default().with_idempotency_key("checkout");
+    let mut read = Transaction::new();
+    read.get(("t", "k"));
+    harness.machine.set_cluster_name(Some(ClusterName(1)));
+    harness.machine.read(InteractiveTransaction::new(options), &read, ());
+    let (transaction, event) = take_event(&mut harness);
+    let InteractiveEvent::Read(Err(failure)) = event else { panic!("{event:?}") };
+    assert_eq!(failure.error.code, ErrorCode::ClusterChanged);
+
+    // The client accepts the cluster before the function has returned that error.
+    harness.machine.set_cluster_name(None);
+    harness.run_for(Duration::from_secs(2));
+    harness.machine.abort(transaction, ());
+    let (_, event) = take_event(&mut harness);
+    let InteractiveEvent::Finished(Err(failure)) = event else { panic!("{event:?}") };
+    assert_eq!((failure.error.code, failure.is_key_closed), (ErrorCode::ClusterChanged, false));
+    assert!(harness.requests.is_empty(), "the abort was recorded under the key");
+}
+
+#[test]
 fn abort_under_a_key_that_committed_is_a_replay() {
     let mut harness = Harness::new();
     let options = TransactionOptions::default().with_idempotency_key("checkout");
