@@ -370,7 +370,8 @@ impl Client {
         );
         loop {
             let timeout = backoff.compute_attempt_timeout();
-            match self.decode_answer(self.download_response(partition, &body, timeout).await) {
+            let response = self.download_response(partition, &body, timeout, Duration::ZERO).await;
+            match self.decode_answer(response) {
                 Ok(answer) => return answer,
                 Err(error) => backoff.wait_or_fail(error).await?,
             }

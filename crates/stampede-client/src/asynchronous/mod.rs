@@ -285,10 +285,11 @@ impl Client {
         partition: stampede_protocol::id::PartitionId,
         body: &RequestBody<'_>,
         timeout: Duration,
+        transfer_time: Duration,
     ) -> Result<CallResponse, Error> {
         let encoded_body = encode_call(body)?;
         await_reply!(self, Call, move |machine, reply| {
-            machine.start_download(partition, &encoded_body, Some(timeout), reply);
+            machine.start_download(partition, &encoded_body, Some(timeout), transfer_time, reply);
         })
     }
 

@@ -254,10 +254,23 @@ impl<'a> PageReader<'a> {
                 let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
                 // A poll can carry changes too, so a shortened timeout lets its response arrive.
                 let response = match request.get_timeout() {
+                    timeout
+                        if timeout > RESPONSE_TIMEOUT
+                            && matches!(request, PartitionRequest::Fetch { .. }) =>
+                    {
+                        let transfer_time = timeout - RESPONSE_TIMEOUT;
+                        client
+                            .download_response(partition, &body, RESPONSE_TIMEOUT, transfer_time)
+                            .await
+                    }
                     timeout if timeout <= max_timeout => {
                         client.call_with(Target::Primary(partition), &body, Some(timeout)).await
                     }
-                    _ => client.download_response(partition, &body, max_timeout).await,
+                    _ => {
+                        client
+                            .download_response(partition, &body, max_timeout, Duration::ZERO)
+                            .await
+                    }
                 };
                 let results = client.decode_answer(response);
                 PartitionResponse {

@@ -294,14 +294,17 @@ impl<T> ClientMachine<T> {
     }
 
     /// Like [`Self::call`] with an encoded `body`, but its timeout does not end a response that is arriving.
+    /// A request that was sent gets `transfer_time` more, because a proxy passes on only whole responses.
     pub fn start_download(
         &mut self,
         partition: PartitionId,
         body: &[u8],
         timeout: Option<Duration>,
+        transfer_time: Duration,
         token: T,
     ) {
-        let session = Session { is_download: true, ..self.create_session(timeout) };
+        let mut session = Session { is_download: true, ..self.create_session(timeout) };
+        session.deadline = session.deadline + transfer_time;
         let submission = Submission::new(Kind::Call(Target::Primary(partition)), session, body);
         let submission = Submission { partition: Some(partition), ..submission };
         self.executor.submit_request(submission, Continuation::Call(token));

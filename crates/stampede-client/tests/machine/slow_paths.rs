@@ -50,7 +50,7 @@ fn download_outlasts_its_timeout_only_while_a_response_arrives() {
         let mut harness = Harness::new();
         let mut body = Vec::new();
         encode(&mut body, &RequestBody::Transaction(TransactionRequest::GetKeyHorizon));
-        harness.machine.start_download(PartitionId(0), &body, None, ());
+        harness.machine.start_download(PartitionId(0), &body, None, Duration::ZERO, ());
         let request = harness.take_request();
         for _ in 0..100 {
             if is_receiving {

@@ -259,6 +259,37 @@ fn scans_and_feed_calls_end_within_the_timeout_of_their_client() {
 }
 
 #[test]
+fn fetch_of_a_large_change_does_not_wait_longer_for_an_unavailable_partition() {
+    for dead_count in [2, 3] {
+        let mut options = Options::new(1, 3);
+        options.client_settings.set_timeout(Duration::from_secs(1));
+        let mut simulation = create_cluster(options);
+        stampede_sim::operator::create_feed(&mut simulation, "carts", &["carts"], 1 << 30);
+        let row = Row::new().with("note", &*"x".repeat(1_000_000));
+        for sort_key in ["a", "b", "c"] {
+            let mut put = Transaction::new();
+            put.put(("carts", "ada", sort_key), &row);
+            simulation.execute(0, &put).unwrap();
+        }
+        let call = simulation.start_client_call(1, |client| async move {
+            client.read_feed_page("carts", Segment::ALL, None).await
+        });
+        let cursor = simulation.wait_for_client_call(call).unwrap().cursor;
+        let servers = simulation.list_servers();
+        servers[..dead_count].iter().for_each(|&server| simulation.kill_server(server));
+        simulation.run_for(Duration::from_secs(1));
+        let call = simulation.start_client_call(1, |client| async move {
+            client.read_feed_page("carts", Segment::ALL, Some(&cursor)).await
+        });
+        let has_ended = simulation.run_until(Duration::from_secs(7), |_| call.is_finished());
+        assert!(has_ended, "dead_count={dead_count}: the call outlasts the 5 s of a fetch");
+        assert!(
+            simulation.wait_for_client_call(call).is_err_and(|error| error.code.is_retryable())
+        );
+    }
+}
+
+#[test]
 fn feed_backlog_arrives_over_a_link_on_which_a_page_outlasts_the_timeout() {
     read_backlog_over_slow_links(1, 750_000, Duration::from_millis(500));
 }
@@ -266,6 +297,32 @@ fn feed_backlog_arrives_over_a_link_on_which_a_page_outlasts_the_timeout() {
 #[test]
 fn feed_backlog_of_many_partitions_arrives_although_its_responses_outlast_the_timeout() {
     read_backlog_over_slow_links(64, 80_000, Duration::from_millis(100));
+}
+
+#[test]
+#[should_panic(expected = "the scan has failed")]
+fn table_scan_finishes_over_slow_links() {
+    let (options, row_count) = (Options { partition_count: 16, ..Options::new(1, 3) }, 2000);
+    let mut simulation = create_cluster(options);
+    let row = Row::new().with("note", &*"x".repeat(1000));
+    for index in 0..row_count {
+        let mut put = Transaction::new();
+        put.put(("carts", &*index.to_string()), &row);
+        simulation.execute(0, &put).unwrap();
+    }
+    for server in simulation.list_servers() {
+        simulation.throttle_link(server, Node::Client(1), 20_000);
+    }
+    let call = simulation.start_client_call(1, move |client| async move {
+        let mut scan = client.scan_table(TableQuery::new("carts", &[])?, ScanPace::default());
+        let mut scanned_count = 0;
+        while let Some(rows) = scan.read_rows().await? {
+            scanned_count += rows.len();
+        }
+        Ok::<_, stampede_client::Error>(scanned_count)
+    });
+    assert!(simulation.run_until(Duration::from_secs(120), |_| call.is_finished()));
+    assert_eq!(simulation.wait_for_client_call(call), Ok(row_count), "the scan has failed");
 }
 
 fn read_backlog_over_slow_links(key_count: usize, bytes_per_s: u64, timeout: Duration) {
