@@ -248,8 +248,9 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [backup-needed-hard-links](backup-needed-hard-links.md), [backup-overlapping-chains](backup-overlapping-chains.md),
   [backup-position-ahead-of-changes](backup-position-ahead-of-changes.md), [backup-restart-hid-lost-objects](backup-restart-hid-lost-objects.md),
   [backup-restart-listed-all-manifests](backup-restart-listed-all-manifests.md), [backup-two-writers](backup-two-writers.md),
-  [backup-unreadable-chain](backup-unreadable-chain.md), [blocked-holds-stopped-other-expiries](blocked-holds-stopped-other-expiries.md),
-  [call-waited-for-its-function](call-waited-for-its-function.md), [cancellable-writes-took-quadratic-time](cancellable-writes-took-quadratic-time.md),
+  [backup-unreadable-chain](backup-unreadable-chain.md), [balancer-aborted-without-running-servers](balancer-aborted-without-running-servers.md),
+  [blocked-holds-stopped-other-expiries](blocked-holds-stopped-other-expiries.md), [call-waited-for-its-function](call-waited-for-its-function.md),
+  [cancellable-writes-took-quadratic-time](cancellable-writes-took-quadratic-time.md),
   [cancellation-discarded-the-doubt-of-a-call](cancellation-discarded-the-doubt-of-a-call.md),
   [cancelled-java-call-kept-its-timer](cancelled-java-call-kept-its-timer.md), [cancelled-write-kept-retrying](cancelled-write-kept-retrying.md),
   [capture-behind-a-busy-partition](capture-behind-a-busy-partition.md), [capture-continued-a-rolled-back-log](capture-continued-a-rolled-back-log.md),
@@ -282,9 +283,10 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [interactive-failures-were-not-confirmed](interactive-failures-were-not-confirmed.md), [intermittent-sector-hid-a-switch](intermittent-sector-hid-a-switch.md),
   [interrupted-command-printed-no-key](interrupted-command-printed-no-key.md), [java-response-thread-died-without-heap](java-response-thread-died-without-heap.md),
   [java-responses-needed-the-executor](java-responses-needed-the-executor.md), [lagging-listing-ended-a-restore-early](lagging-listing-ended-a-restore-early.md),
-  [large-http-reads-blocked-other-callers](large-http-reads-blocked-other-callers.md), [large-reads-exceeded-the-memory-limit](large-reads-exceeded-the-memory-limit.md),
-  [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md), [late-acknowledgement-of-a-removed-copy](late-acknowledgement-of-a-removed-copy.md),
-  [left-out-servers](left-out-servers.md), [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
+  [large-change-outlasted-a-feed-call](large-change-outlasted-a-feed-call.md), [large-http-reads-blocked-other-callers](large-http-reads-blocked-other-callers.md),
+  [large-reads-exceeded-the-memory-limit](large-reads-exceeded-the-memory-limit.md), [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md),
+  [late-acknowledgement-of-a-removed-copy](late-acknowledgement-of-a-removed-copy.md), [left-out-servers](left-out-servers.md),
+  [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
   [lossless-switchover-expired-uuid-keys](lossless-switchover-expired-uuid-keys.md), [lossy-recovery-repeated-changes](lossy-recovery-repeated-changes.md),
   [medium-error-prevented-a-start](medium-error-prevented-a-start.md), [minority-of-clocks-was-a-local-majority](minority-of-clocks-was-a-local-majority.md),
   [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md), [move-to-a-slow-disk-refuses-writes](move-to-a-slow-disk-refuses-writes.md),
@@ -300,10 +302,12 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [reader-locked-rows-with-prepares](reader-locked-rows-with-prepares.md), [reader-moved-commit-times](reader-moved-commit-times.md),
   [reader-of-one-table-received-others](reader-of-one-table-received-others.md),
   [reader-starved-writes-with-old-priorities](reader-starved-writes-with-old-priorities.md), [reads-locked-healthy-rows](reads-locked-healthy-rows.md),
-  [ready-beside-a-failed-disk-or-link](ready-beside-a-failed-disk-or-link.md), [recover-skipped-its-confirmation](recover-skipped-its-confirmation.md),
+  [ready-beside-a-failed-disk-or-link](ready-beside-a-failed-disk-or-link.md),
+  [reassigned-go-parent-cancelled-a-live-call](reassigned-go-parent-cancelled-a-live-call.md), [recover-skipped-its-confirmation](recover-skipped-its-confirmation.md),
   [recovered-standby-never-followed](recovered-standby-never-followed.md), [rejected-token-closed-a-key](rejected-token-closed-a-key.md),
-  [replaced-source-passed-for-current](replaced-source-passed-for-current.md), [replay-exceeded-the-memory-limit](replay-exceeded-the-memory-limit.md),
-  [rerun-of-an-intent-differed](rerun-of-an-intent-differed.md), [resend-after-its-deadline-was-aborted](resend-after-its-deadline-was-aborted.md),
+  [repeated-promotion-skipped-the-source](repeated-promotion-skipped-the-source.md), [replaced-source-passed-for-current](replaced-source-passed-for-current.md),
+  [replay-exceeded-the-memory-limit](replay-exceeded-the-memory-limit.md), [rerun-of-an-intent-differed](rerun-of-an-intent-differed.md),
+  [resend-after-its-deadline-was-aborted](resend-after-its-deadline-was-aborted.md),
   [restarted-gateways-took-the-client-limit](restarted-gateways-took-the-client-limit.md), [restore-failed-at-one-late-answer](restore-failed-at-one-late-answer.md),
   [restore-failed-halfway](restore-failed-halfway.md), [restore-left-the-cluster-open](restore-left-the-cluster-open.md),
   [restore-to-a-time-applied-later-entries](restore-to-a-time-applied-later-entries.md),
@@ -316,8 +320,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [stopping-proxy-deleted-its-successors-socket](stopping-proxy-deleted-its-successors-socket.md),
   [stored-error-overflowed-the-stack](stored-error-overflowed-the-stack.md), [stray-quotes-merged-records](stray-quotes-merged-records.md),
   [subtotal-of-one-row-had-no-warning](subtotal-of-one-row-had-no-warning.md), [switchover-to-a-promoted-standby](switchover-to-a-promoted-standby.md),
-  [tests-changed-in-0.3.0](tests-changed-in-0.3.0.md), [token-was-sent-without-tls](token-was-sent-without-tls.md),
-  [transact-dropped-the-key-retention](transact-dropped-the-key-retention.md),
+  [table-scan-fails-on-a-slow-link](table-scan-fails-on-a-slow-link.md), [tests-changed-in-0.3.0](tests-changed-in-0.3.0.md),
+  [token-was-sent-without-tls](token-was-sent-without-tls.md), [transact-dropped-the-key-retention](transact-dropped-the-key-retention.md),
   [transaction-id-answered-for-another-request](transaction-id-answered-for-another-request.md), [transient-errors-closed-a-key](transient-errors-closed-a-key.md),
   [truncated-response-failed-a-restore](truncated-response-failed-a-restore.md), [two-cuts-shared-a-version](two-cuts-shared-a-version.md),
   [two-writable-clusters](two-writable-clusters.md), [undo-guide-left-wrong-prices](undo-guide-left-wrong-prices.md),
