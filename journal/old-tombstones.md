@@ -69,10 +69,26 @@ The first version stopped a new partition in seed 1401: after a late `init`, a r
 
 **Cost.** A few bytes in a notice. A partition with two groups can now stop until `recover --accept-data-loss`.
 
-**Remains.** The indexes prove nothing if the old group has logged more entries than the current one, and then elects or moves a copy before the two meet
-(`group_from_old_disks_that_elects_after_outgrowing_the_current_log_deletes_no_current_copy`, an expected failure). Comparing only the last index would miss every longer log.
-A replicated record of when each server joined would be exact. It was not built, because backups, standbys and the planner each interpret the metadata of a partition, and would all have to change.
-The current group also still replaces the old one without a report if it has the higher epoch, and so discards what that has committed.
+## Either group discarded the other's commits
+
+**Found by** reading the code of that fix.
+
+The indexes prove nothing once the old group has logged more entries than the current one, and then elects or moves a copy. They also let a current group with the higher epoch delete the old one's commits.
+Neither was reported. Comparing only the last index would miss every longer log, and the last restart alone is hidden by a second one.
+
+**Fix.** A group from old disks begins with a restart election (R6), which is rare. So its winner logs a metadata record with the last 16 of them, each with its index and the winner's incarnation. An image
+includes that record, and a notice of removal repeats it. Two logs of one lineage must agree on the elections up to the index that both have committed, or else the partition stops. `recover` compares the records too.
+A restore replaces the record, so elections before it do not count. The record names its cluster, because a standby of version 0.2.0 copies it.
+
+One copy is still replaced, with an error in the log: that whose own election is the first difference, and which has no timestamp after it. So servers that start from old disks and serve nobody need no operator.
+The first version instead required that no unapplied entry changes anything. That stopped the system partition, whose planner writes after every election, and whose last entry is uncommitted after a replay.
+
+**Tests.** Six more in `former_members::rival_groups`, five of which failed without the fix.
+
+**Cost.** One entry of up to 500 bytes for each partition at each restart election, and as many bytes in a notice. It needs cluster version 2. An old group with commits now stops the current one when they meet.
+
+**Remains.** Only the indexes are compared for a group that has had 16 further restart elections, that began below cluster version 2, or that `recover --trust-disks` has elected. An append carries no record,
+so a copy accepts a rival's entries if that log retains one with the index and the epoch of the copy's own. Changes of settings have no timestamp, and so stop nothing in the case above.
 
 ## Everything else that a start reads
 

@@ -1,6 +1,7 @@
 //! The requests with which an operator inspects replicas, forces a recovery and restores a backup.
 
 mod history;
+mod restarts;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::history::{RecoveryHistory, RecoveryId};
+pub use self::restarts::{RestartDivergence, RestartElection, RestartHistory};
 use crate::client::SOURCE_CLUSTERS_GROUP;
 use crate::frame::read_trailing_field;
 use crate::frame::{decode, encode};
@@ -217,4 +219,10 @@ pub struct ReplicaStatus {
     /// The recoveries outside of the log that this process has compared it with (R22).
     #[serde(deserialize_with = "read_trailing_field")]
     pub observed_recoveries: BTreeSet<RecoveryId>,
+    /// The restart elections that the state includes (R36).
+    #[serde(
+        deserialize_with = "read_trailing_field",
+        skip_serializing_if = "RestartHistory::is_empty"
+    )]
+    pub restart_history: Box<RestartHistory>,
 }

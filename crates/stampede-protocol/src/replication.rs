@@ -8,7 +8,7 @@ use crate::comparison::ComparisonMessage;
 use crate::frame::read_trailing_field;
 use crate::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use crate::membership::Member;
-use crate::recovery::RecoveryId;
+use crate::recovery::{RecoveryId, RestartHistory};
 use crate::time::CommitTimestamp;
 
 /// A message between two replicas of the addressed partition.
@@ -59,6 +59,12 @@ pub enum ReplicationMessage {
         /// The index of that configuration (R36). It needs cluster version 2.
         #[serde(deserialize_with = "read_trailing_field", skip_serializing_if = "Option::is_none")]
         configuration_index: Option<LogIndex>,
+        /// The restart elections up to `position` (R36). It is empty without `configuration_index`.
+        #[serde(
+            deserialize_with = "read_trailing_field",
+            skip_serializing_if = "RestartHistory::is_empty"
+        )]
+        restart_history: RestartHistory,
     },
     /// A step of the comparison of the copies.
     Comparison(ComparisonMessage),

@@ -13,8 +13,9 @@ use crate::election::{Candidate, CandidateOrder, ElectionTimer, Purpose};
 use crate::follower::Follower;
 use crate::hard_state::HardState;
 use crate::primary::Primary;
+use crate::restart_history::log_restart_election;
 use crate::restore::append_promotion_barrier;
-use crate::{Context, LocalCopy, View};
+use crate::{Context, LocalCopy, PrimaryHandle, View};
 
 /// What a replica is in its current epoch.
 pub enum Role {
@@ -350,7 +351,14 @@ impl Consensus {
             && overdue.purpose == Purpose::Succession
             && let Some(configuration) = overdue.find_result(context.turn.member)
         {
-            return self.become_primary(Purpose::Succession, configuration, copy, context);
+            let is_restart = matches!(overdue.kind, ElectionKind::Restart(_));
+            return self.become_primary(
+                Purpose::Succession,
+                is_restart,
+                configuration,
+                copy,
+                context,
+            );
         }
         if candidate.has_yielded || !candidate.record_vote(voter, vote) {
             return;
@@ -371,11 +379,12 @@ impl Consensus {
                 None => {}
             }
         } else if let Some(configuration) = candidate.find_result(context.turn.member) {
-            if matches!(candidate.kind, ElectionKind::Restart(_)) {
+            let is_restart = matches!(candidate.kind, ElectionKind::Restart(_));
+            if is_restart {
                 context.record_mark(Mark::RestartElectionWon);
             }
             let purpose = candidate.purpose.clone();
-            self.become_primary(purpose, configuration, copy, context);
+            self.become_primary(purpose, is_restart, configuration, copy, context);
         } else if candidate.predecessor.take_if(|predecessor| *predecessor == voter).is_some() {
             candidate.send_vote_requests(copy.get_partition(), context);
         }
@@ -455,6 +464,7 @@ impl Consensus {
     fn become_primary(
         &mut self,
         purpose: Purpose,
+        is_restart: bool,
         configuration: Configuration,
         copy: &mut LocalCopy,
         context: &mut Context<'_>,
@@ -480,6 +490,9 @@ impl Consensus {
             );
         } else {
             primary.append_barrier(configuration, copy, context);
+            if is_restart {
+                log_restart_election(PrimaryHandle::new(&mut primary, copy), context);
+            }
         }
         self.role = Role::Primary(primary);
         self.timer.end_campaigns();

@@ -9,6 +9,7 @@ use stampede_protocol::recovery::ReplicaStatus;
 use stampede_protocol::routing::Route;
 
 use crate::primary::Primary;
+use crate::restart_history::read_restart_history;
 use crate::restore::{get_restore_stream_id, get_version_clock_offset};
 use crate::{PrimaryReport, Replica, View};
 
@@ -137,6 +138,7 @@ impl<'a> ReplicaInspector<'a> {
             may_be_left_out: self.replica.consensus.timer.may_be_left_out(copy),
             recovery_history: copy.read_recovery_history(),
             observed_recoveries: copy.observed_recoveries.clone(),
+            restart_history: Box::new(read_restart_history(&copy.state, self.view)),
             unix_time: Some(Duration::from_micros(clock_reading.host_us as u64)),
         }
     }

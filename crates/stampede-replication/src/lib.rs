@@ -47,6 +47,7 @@ mod record_writer;
 mod recovery_history;
 mod replay;
 mod replica;
+mod restart_history;
 mod restore;
 mod rival_group;
 mod shared;
@@ -67,6 +68,7 @@ pub use self::primary::{
 pub use self::recovery_history::get_recovery_time;
 pub use self::replay::ReplicaReplay;
 pub use self::replica::Replica;
+pub use self::restart_history::RESTART_GROUP;
 pub use self::restore::{
     DATA_LOSS_GROUP, apply_restore_request, find_earlier_data_loss_index, get_data_loss_index,
     get_restore_index, get_restore_stream_id, start_promotion,

@@ -25,7 +25,7 @@ use crate::{Context, LocalCopy, Replica};
 
 /// The first byte of the record's value. The planner decodes every metadata value of the system
 /// partition, and none of its records starts with this byte.
-const RECORD_TAG: u8 = 127;
+pub(crate) const RECORD_TAG: u8 = 127;
 
 /// Returns the time that the command of the last forced recovery in `state` has stated.
 pub fn get_recovery_time(state: &PartitionState) -> Option<Duration> {

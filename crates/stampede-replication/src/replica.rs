@@ -22,6 +22,7 @@ use crate::election::create_forced_candidate;
 use crate::follower::{APPLY_BYTES_PER_TURN, send_rejection};
 use crate::hard_state::HardState;
 use crate::primary::Primary;
+use crate::restart_history::read_restart_history;
 use crate::shared::disk::DiskRecord;
 use crate::{
     AcceptedAttachment, AppendOutcome, Context, LocalCopy, MembershipError, PrimaryHandle,
@@ -246,30 +247,7 @@ impl Replica {
                     follower.is_stop_safe = is_safe && epoch == copy.get_epoch();
                 }
             }
-            // The rejection fences the sender, whose configuration is obsolete (R19).
-            Message::Removed { position, .. }
-                if position.epoch.get_lineage() < copy.get_epoch().get_lineage() =>
-            {
-                send_rejection(sender.server, 0, copy, context);
-            }
-            Message::Removed { member, position, round, configuration_index }
-                if member == context.turn.member =>
-            {
-                // A learner can acknowledge a new copy while the notice waits for its round. The primary
-                // may then add a member without a copy, which would block a restart election (R6).
-                let is_overtaken = position.epoch == copy.get_epoch()
-                    && !copy.hard_state.is_no_state
-                    && consensus
-                        .get_follower_mut()
-                        .is_some_and(|follower| follower.round > round as u32);
-                let configuration_index = configuration_index.unwrap_or(position.index);
-                if !is_overtaken
-                    && self.admit_epoch(sender.server, position.epoch, context)
-                    && self.admit_log(sender.server, position, configuration_index, context)
-                {
-                    self.handle_removal(position, context);
-                }
-            }
+            Message::Removed { .. } => self.handle_removal_notice(sender.server, message, context),
             Message::QueryRecovery { recovery, lineage, log_end } => {
                 self.handle_recovery_query(sender.server, recovery, lineage, log_end, context);
             }
@@ -280,7 +258,7 @@ impl Replica {
                     consensus.observe_epoch(lineage.get_first_epoch(), copy, context);
                 }
             }
-            Message::TakeOver { .. } | Message::Removed { .. } => {}
+            Message::TakeOver { .. } => {}
         }
     }
 
@@ -385,7 +363,9 @@ impl Replica {
             return copy.cancel_fetch(context);
         }
         let ImageEnd { position, configuration_index, .. } = image.end;
-        if !self.admit_log(image.source, position, configuration_index, context) {
+        let staged_state = copy.get_staged_state().expect("the fetch holds its complete image");
+        let restart_history = read_restart_history(staged_state, context.get_view());
+        if !self.admit_log(image.source, position, configuration_index, &restart_history, context) {
             return self.copy.cancel_fetch(context);
         }
         let Self { consensus, copy } = self;
@@ -700,6 +680,43 @@ impl Replica {
         } else if let Some(route) = context.cluster.routing.get_route(partition) {
             let hint = PeerMessage::RouteHint(partition, route.clone());
             context.outbox.send(Destination::Server(sender.server), partition, &hint);
+        }
+    }
+
+    /// Obeys a [`ReplicationMessage::Removed`] from `server`, unless it is obsolete or from a rival group.
+    fn handle_removal_notice(
+        &mut self,
+        server: ServerId,
+        notice: &ReplicationMessage,
+        context: &mut Context<'_>,
+    ) {
+        let ReplicationMessage::Removed {
+            member,
+            position,
+            round,
+            configuration_index,
+            ref restart_history,
+        } = *notice
+        else {
+            return;
+        };
+        let Self { consensus, copy } = self;
+        // The rejection fences the sender, whose configuration is obsolete (R19).
+        if position.epoch.get_lineage() < copy.get_epoch().get_lineage() {
+            return send_rejection(server, 0, copy, context);
+        }
+        // A learner can acknowledge a new copy while the notice waits for its round. The primary
+        // may then add a member without a copy, which would block a restart election (R6).
+        let is_overtaken = position.epoch == copy.get_epoch()
+            && !copy.hard_state.is_no_state
+            && consensus.get_follower_mut().is_some_and(|follower| follower.round > round as u32);
+        let configuration_index = configuration_index.unwrap_or(position.index);
+        if member == context.turn.member
+            && !is_overtaken
+            && self.admit_epoch(server, position.epoch, context)
+            && self.admit_log(server, position, configuration_index, restart_history, context)
+        {
+            self.handle_removal(position, context);
         }
     }
 

@@ -17,7 +17,7 @@ use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{RESTORE_TIME_GROUP, VERSION_CLOCK_GROUP};
 use stampede_protocol::standby::{SOURCE_ADDRESSES_GROUP, StandbyPhase, StandbyState};
 use stampede_protocol::time::CommitTimestamp;
-use stampede_replication::{DATA_LOSS_GROUP, RECOVERY_GROUP, RESTORE_GROUP};
+use stampede_replication::{DATA_LOSS_GROUP, RECOVERY_GROUP, RESTART_GROUP, RESTORE_GROUP};
 use stampede_snapshot::{Snapshot, SnapshotError, find_cut_offset};
 use stampede_state::{AccessRecord, Intent, LogRecord, PartitionState, write_image_changes};
 use stampede_store::{Key, Record};
@@ -33,10 +33,11 @@ const SOURCE_INTENT_GROUP: &[u8] = b"standby intents";
 /// The source's records of [`LOCAL_GROUPS`]. The sort key of each is its group.
 const SOURCE_METADATA_GROUP: &[u8] = b"standby metadata";
 /// The metadata that describes a cluster and not its data.
-const LOCAL_GROUPS: [&[u8]; 13] = [
+const LOCAL_GROUPS: [&[u8]; 14] = [
     ROLE_GROUP,
     CHUNK_GROUP,
     RECOVERY_GROUP,
+    RESTART_GROUP,
     RESTORE_GROUP,
     DATA_LOSS_GROUP,
     SOURCE_CLUSTERS_GROUP,

@@ -250,12 +250,17 @@ fn is_rival_copy(copy: &ReplicaStatus, other: &ReplicaStatus) -> bool {
     let lacks_commit = |first: &ReplicaStatus, second: &ReplicaStatus| {
         first.last.epoch > second.committed.epoch && first.last.index <= second.committed.index
     };
+    let common_index = copy.committed.index.min(other.committed.index);
     lineage == other.last.epoch.get_lineage()
         && lineage < copy.epoch.get_lineage()
         && copy.configuration.zip(other.configuration).is_some_and(|(own, others)| {
             own.iterate_servers().all(|server| !others.has_server(server))
                 || lacks_commit(copy, other)
                 || lacks_commit(other, copy)
+                || copy
+                    .restart_history
+                    .find_divergence(&other.restart_history, common_index)
+                    .is_some()
         })
 }
 
@@ -377,6 +382,7 @@ mod tests {
                 max_timestamp: Default::default(),
                 may_be_left_out: false,
                 observed_recoveries: BTreeSet::new(),
+                restart_history: Default::default(),
             };
             Some((ServerId(server), status))
         });

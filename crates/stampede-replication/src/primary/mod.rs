@@ -47,6 +47,7 @@ use self::tracker::{ProgressTracker, Quorum};
 use crate::coverage_marks::Mark;
 use crate::local_copy::RECOVERY_GROUP;
 use crate::log::{RecoveryBarrier, ReplicatedLog};
+use crate::restart_history::read_restart_history;
 use crate::restore::{DATA_LOSS_GROUP, EARLIER_DATA_LOSS_GROUP, get_data_loss_index};
 use crate::{Context, LocalCopy, View};
 
@@ -402,7 +403,16 @@ impl Primary {
         self.removal_round = round;
         let configuration_index = (copy.log.get_configurations().last().map(|(index, _)| *index))
             .filter(|_| context.cluster.cluster_version >= ClusterVersion::SECOND);
-        let notice = ReplicationMessage::Removed { member, position, round, configuration_index };
+        let restart_history = configuration_index
+            .map(|_| read_restart_history(&copy.state, context.get_view()))
+            .unwrap_or_default();
+        let notice = ReplicationMessage::Removed {
+            member,
+            position,
+            round,
+            configuration_index,
+            restart_history,
+        };
         let notice = PeerMessage::Replication(notice);
         let destination = Destination::Server(member.server);
         self.hold_output(destination, copy.get_partition(), &notice, Delivery::Direct, &copy.log);

@@ -49,12 +49,17 @@ impl MovedPartition {
 
     /// Makes the former members elect until their epochs are above those of the members.
     fn raise_rival_epoch(&mut self) {
-        let Self { simulation, members, former_members, .. } = self;
+        self.raise_epoch(self.former_members, self.members);
+    }
+
+    /// Makes `group` elect until its epochs are above those of `other_group`.
+    fn raise_epoch(&mut self, group: [ServerId; 3], other_group: [ServerId; 3]) {
+        let simulation = &mut self.simulation;
         for partition in [PartitionId::SYSTEM, HOME] {
-            while get_max_epoch(simulation, partition, *former_members)
-                <= get_max_epoch(simulation, partition, *members)
+            while get_max_epoch(simulation, partition, group)
+                <= get_max_epoch(simulation, partition, other_group)
             {
-                let primary = find_group_primary(simulation, partition, *former_members).unwrap();
+                let primary = find_group_primary(simulation, partition, group).unwrap();
                 simulation.pause_server(primary);
                 simulation.run_for(FAILOVER_LIMIT);
                 simulation.resume_server(primary);
@@ -65,10 +70,28 @@ impl MovedPartition {
 
     /// Restarts all members, which then reach the former members, and ask them as witnesses.
     fn restart_members_beside_rivals(&mut self) {
-        self.members.into_iter().for_each(|server| self.simulation.kill_server(server));
+        self.restart_and_connect_group(self.members);
+    }
+
+    fn restart_and_connect_group(&mut self, group: [ServerId; 3]) {
+        group.into_iter().for_each(|server| self.simulation.kill_server(server));
         self.simulation.heal_network();
-        self.members.into_iter().for_each(|server| self.simulation.start_server(server));
+        group.into_iter().for_each(|server| self.simulation.start_server(server));
         self.simulation.run_for(10 * FAILOVER_LIMIT);
+    }
+
+    /// Like [`Self::with_rival_group`], and the last configuration of the former members follows every index of
+    /// the current log.
+    fn with_longer_rival_log(seed: u64) -> Self {
+        let mut moved = Self::with_rival_group(seed);
+        moved.commit_rival_deposits(2 * DEPOSIT_COUNT);
+        moved.raise_rival_epoch();
+        moved
+    }
+
+    fn get_statuses(&self, servers: &[ServerId]) -> BTreeMap<ServerId, ReplicaStatus> {
+        let get_status = |server| self.simulation.get_replica_status(server, HOME).unwrap();
+        servers.iter().map(|&server| (server, get_status(server))).collect()
     }
 
     #[track_caller]
@@ -187,15 +210,67 @@ fn move_by_a_group_from_old_disks_replaces_no_current_copy() {
     moved.assert_deposits_are_recovered();
 }
 
-/// Its last configuration then follows every index of the current log. See `journal/old-tombstones.md`.
 #[test]
-#[should_panic = "a current copy was deleted"]
 fn group_from_old_disks_that_elects_after_outgrowing_the_current_log_deletes_no_current_copy() {
-    let mut moved = MovedPartition::with_rival_group(1);
-    moved.commit_rival_deposits(2 * DEPOSIT_COUNT);
-    moved.raise_rival_epoch();
+    let mut moved = MovedPartition::with_longer_rival_log(1);
     moved.restart_members_beside_rivals();
     moved.assert_current_copies_remain();
+    assert_eq!(moved.simulation.find_primary(HOME), None);
+}
+
+#[test]
+fn group_from_old_disks_that_restarts_after_outgrowing_the_current_log_deletes_no_current_copy() {
+    let mut moved = MovedPartition::with_longer_rival_log(1);
+    moved.former_members.into_iter().for_each(|server| moved.simulation.kill_server(server));
+    moved.former_members.into_iter().for_each(|server| moved.simulation.start_server(server));
+    moved.simulation.run_for(3 * FAILOVER_LIMIT);
+    moved.restart_members_beside_rivals();
+    moved.assert_current_copies_remain();
+    assert_eq!(moved.simulation.find_primary(HOME), None);
+}
+
+#[test]
+fn move_by_a_group_from_old_disks_that_has_outgrown_the_current_log_replaces_no_current_copy() {
+    let mut moved = MovedPartition::with_longer_rival_log(1);
+    moved.move_rival_copy(moved.members[0]);
+    assert_eq!(moved.simulation.find_primary(HOME), None);
+}
+
+#[test]
+fn recovery_lists_an_outgrown_group_that_shares_a_server() {
+    let mut moved = MovedPartition::with_longer_rival_log(1);
+    moved.restart_members_beside_rivals();
+    let mut replicas = moved.get_statuses(&moved.former_members);
+    let statuses = Vec::from_iter(moved.get_statuses(&moved.members[..2]).into_values());
+    let shared_member = replicas[&moved.former_members[0]].member;
+    let configuration = Configuration::new([statuses[0].member, statuses[1].member, shared_member]);
+    for status in statuses {
+        let status = ReplicaStatus { configuration: Some(configuration), ..status };
+        replicas.insert(status.member.server, status);
+    }
+    let plan = plan_partition(HOME, &replicas, &Default::default()).unwrap().continuation.unwrap();
+    assert_eq!(plan.conflicting_copies.len(), 2);
+}
+
+#[test]
+fn current_group_with_a_higher_epoch_discards_no_commit_of_a_group_from_old_disks() {
+    let mut moved = MovedPartition::with_rival_group(1);
+    moved.commit_rival_deposits(1);
+    moved.raise_epoch(moved.members, moved.former_members);
+    moved.restart_and_connect_group(moved.former_members);
+    let statuses = moved.get_statuses(&moved.former_members);
+    assert!(statuses.values().all(|status| status.configuration.is_some()), "{statuses:?}");
+    moved.assert_deposits_are_recovered();
+}
+
+#[test]
+fn current_group_replaces_a_group_from_old_disks_that_has_committed_nothing() {
+    let mut moved = MovedPartition::with_rival_group(1);
+    moved.raise_epoch(moved.members, moved.former_members);
+    moved.restart_and_connect_group(moved.former_members);
+    assert_eq!(moved.simulation.count_marks("recoveries conflicted"), 0);
+    let row = moved.simulation.read_row((TABLE, &moved.simulation.find_key(HOME))).unwrap();
+    assert_eq!(row.get_integer(FIELD), Some(DEPOSIT_COUNT));
 }
 
 #[test]
@@ -206,8 +281,13 @@ fn notice_of_a_second_primary_in_the_same_epoch_stops_the_partition() {
         let status = simulation.get_replica_status(members[member_index], HOME).unwrap();
         let position = LogPosition { index: status.last.index + 100, ..status.last };
         let (member, configuration_index) = (status.member, Some(position.index));
-        let notice =
-            ReplicationMessage::Removed { member, position, round: u64::MAX, configuration_index };
+        let notice = ReplicationMessage::Removed {
+            member,
+            position,
+            round: u64::MAX,
+            configuration_index,
+            restart_history: Default::default(),
+        };
         simulation.inject_message((rival, member.server), HOME, &PeerMessage::Replication(notice));
         simulation.run_for(FAILOVER_LIMIT);
         assert_eq!(simulation.count_marks("replica removed"), 0);

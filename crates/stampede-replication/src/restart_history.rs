@@ -1,0 +1,57 @@
+//! The metadata record of a log's restart elections, which identifies a group from old disks (R36).
+
+use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::id::ClusterId;
+use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::recovery::{RestartElection, RestartHistory};
+use stampede_state::PartitionState;
+use stampede_store::Key;
+
+use crate::recovery_history::RECORD_TAG;
+use crate::{Context, PrimaryHandle, View, get_restore_index};
+
+/// The group of the metadata record that follows the barrier of each restart election.
+pub const RESTART_GROUP: &[u8] = b"restart elections";
+
+fn get_cluster_id(view: View<'_>) -> Option<ClusterId> {
+    view.cluster.cluster.as_ref().map(|cluster| cluster.id)
+}
+
+/// Returns the restart elections that `state` includes.
+pub(crate) fn read_restart_history(state: &PartitionState, view: View<'_>) -> RestartHistory {
+    let record = state.get_store(Space::Metadata).get(Key { group: RESTART_GROUP, sort_key: &[] });
+    // A standby of version 0.2.0 copies the record of its source, whose indexes are those of another log.
+    let mut history = match record.map(|record| decode(record.value)) {
+        Some(Ok((RECORD_TAG, cluster_id, history))) if get_cluster_id(view) == cluster_id => {
+            history
+        }
+        _ => RestartHistory::default(),
+    };
+    // A restore replaces the record.
+    history.floor_index = history.floor_index.max(get_restore_index(state));
+    history
+}
+
+/// Logs the restart election that `primary` has won.
+pub(crate) fn log_restart_election(mut primary: PrimaryHandle<'_>, context: &Context<'_>) {
+    if context.cluster.cluster_version < ClusterVersion::SECOND {
+        return;
+    }
+    let mut history = read_restart_history(primary.get_state(), context.get_view());
+    history.record_election(RestartElection {
+        index: primary.get_next_index(),
+        winner: context.turn.member.incarnation,
+        max_timestamp: primary.get_state().get_max_timestamp(),
+    });
+    let mut value = Vec::new();
+    encode(&mut value, &(RECORD_TAG, get_cluster_id(context.get_view()), history));
+    let (space, group) = (Space::Metadata, RESTART_GROUP);
+    primary.open_entry().write_mutation(Mutation {
+        space,
+        group,
+        sort_key: &[],
+        value: Some(&value),
+    });
+    primary.finish_entry();
+}
