@@ -30,7 +30,7 @@ In each run the highest sample was at the end of the replay, which has no memory
 
 **Tests.** `catch_up::memory`, and a fault point in the random runs. With that point forced, 1,000 new seeds passed, and 238 of them unloaded a copy.
 
-**Cost.** With memory durability, or a log without space, an unloaded copy is gone. If all servers stop before its image ends, that partition needs `recover --trust-disks`.
+**Cost.** With a log without space, an unloaded copy is gone. If all servers stop before its image ends, that partition needs `recover --trust-disks`.
 
 ## A graceful stop during a catch-up
 
@@ -40,9 +40,14 @@ In each run the highest sample was at the end of the replay, which has no memory
 
 **Fix.** With memory durability the outdated copy stays beside the image, as long as both fit within 256 MiB above the limit.
 
-**Still open.** A larger image unloads the copy as before. The alternatives are a partition that stays degraded, or a tombstone that counts in a restart election, which needs a new disk record and a proof against old disks.
+A larger image still unloads the copy. From cluster version 2 on, its final checkpoint is then a record of its own, and the next process continues as that unloaded copy. It votes with its position and keeps its state.
 
-**Test.** `graceful_stop_during_a_fetch_needs_no_operator_with_memory_durability`.
+An [old disk](old-tombstones.md) with that record is no worse than one with the outdated copy. Both vote with the same position, and the unloaded one cannot campaign. A tombstone was dangerous because it did nothing, so its
+rollback lasted forever. An unloaded copy asks for its membership as a copy does, and is then removed or gets an image.
+
+**Tests.** `graceful_stop_during_a_fetch_needs_no_operator_with_memory_durability`, `graceful_stop_after_a_copy_was_unloaded_needs_no_operator_with_memory_durability` and `saved_unloaded_copy_of_a_former_member_is_removed`.
+
+**Cost.** One more kind of disk record. No recovery can continue from an unloaded copy, because its rows are gone.
 
 ## One image for each worker
 

@@ -43,7 +43,7 @@ pub struct Consensus {
 impl Consensus {
     /// Creates a follower without a primary, on a starting server.
     pub fn new(copy: &LocalCopy, view: View<'_>) -> Self {
-        let timer = ElectionTimer::new(&copy.log, view);
+        let timer = ElectionTimer::new(copy, view);
         Self { role: Role::Follower(Follower::default()), timer }
     }
 

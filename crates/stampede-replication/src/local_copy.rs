@@ -59,7 +59,8 @@ pub struct LocalCopy {
     pub(crate) observed_recoveries: BTreeSet<RecoveryId>,
     pub(crate) last_pause: Option<Pause>,
     pub(crate) receiver: ImageReceiver,
-    /// The size of the outdated copy that has left the memory for its image, and is still on disk (R15).
+    /// The size of the outdated copy that has left the memory for its image (R15), or 0 if an earlier process
+    /// has unloaded it. With disk durability that copy is still on disk.
     pub(crate) unloaded_bytes: Option<u64>,
     pub(crate) clock: PartitionClock,
     pub(crate) comparator: Comparator,

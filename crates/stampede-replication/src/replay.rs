@@ -85,6 +85,10 @@ impl ReplicaReplay {
                 copy.delete_copy(position, context);
                 self.has_base = true;
             }
+            DiskRecord::UnloadedCopy(position) => {
+                copy.delete_copy(position, context);
+                (copy.unloaded_bytes, self.has_base) = (Some(0), true);
+            }
             DiskRecord::Clock(reading, saved_at) => {
                 context.shared.disk.replayed_clocks.replay_reading(
                     copy.get_partition(),
@@ -131,7 +135,7 @@ impl ReplicaReplay {
     pub fn finish_replay(Replica { consensus, copy }: &mut Replica, context: &mut Context<'_>) {
         let partition = copy.get_partition();
         // An old disk has a tombstone from before any number of later memberships (R5).
-        copy.hard_state.is_no_state |= !copy.log.has_copy();
+        copy.hard_state.is_no_state |= !copy.log.has_copy() && !copy.is_unloaded();
         copy.clock.estimates = context
             .shared
             .disk

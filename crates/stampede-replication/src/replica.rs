@@ -599,7 +599,6 @@ impl Replica {
     pub fn stop_activity(&mut self, context: &mut Context<'_>) {
         self.consensus.step_down(&mut self.copy, context);
         self.copy.cancel_fetch(context);
-        self.copy.unloaded_bytes = None;
         self.copy.apply_committed(usize::MAX);
     }
 

@@ -44,12 +44,14 @@ pub struct ElectionTimer {
 }
 
 impl ElectionTimer {
-    /// Creates the timer of a replica of a starting server. One without a copy needs none.
-    pub fn new(log: &ReplicatedLog, view: View<'_>) -> Self {
+    /// Creates the timer of a replica of a starting server. A tombstone needs none.
+    pub fn new(copy: &LocalCopy, view: View<'_>) -> Self {
         let Turn { now, ref settings, .. } = *view.turn;
-        let deadline = if log.has_copy() {
+        let deadline = if copy.log.has_copy() {
             now + settings.retransmit_interval
-                + settings.campaign_interval * compute_rank(log, view)
+                + settings.campaign_interval * compute_rank(&copy.log, view)
+        } else if copy.is_unloaded() {
+            now + settings.retransmit_interval
         } else {
             Timestamp::NEVER
         };

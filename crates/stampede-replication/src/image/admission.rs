@@ -66,7 +66,7 @@ impl Replica {
                 (resident_bytes + added_bytes).saturating_sub(limit_bytes)
                     <= MAX_MEMORY_EXCESS_BYTES
             };
-            // Without a log on disk an unloaded copy is lost, and its tombstone blocks a restart election (R6).
+            // Without a log on disk an unloaded copy is lost, and no recovery can continue from it.
             let is_only_in_memory = !context.shared.disk.is_enabled() && copy.log.has_copy();
             let required_bytes = if is_only_in_memory { demand.byte_count } else { growth_bytes };
             let must_wait_for_workers = reserved_bytes > 0

@@ -76,14 +76,19 @@ impl LocalCopy {
             return CheckpointStep::Complete;
         }
         // The checkpoint would replace the copy on disk by a tombstone, which blocks a restart election.
-        if self.unloaded_bytes.is_some() && !pressure.is_space_exhausted {
+        let is_final = context.turn.settings.durability == Durability::Memory;
+        if self.is_unloaded() && !is_final && !pressure.is_space_exhausted {
             return CheckpointStep::Blocked;
         }
         if !self.log.has_copy() {
-            let tombstone = DiskRecord::Tombstone(self.log.get_base());
+            let keeps_state = self.is_unloaded()
+                && is_final
+                && context.cluster.cluster_version >= ClusterVersion::SECOND;
+            let create_record =
+                if keeps_state { DiskRecord::UnloadedCopy } else { DiskRecord::Tombstone };
             self.switch_to_image(
                 ImageWriter::new(partition),
-                &tombstone,
+                &create_record(self.log.get_base()),
                 self.log.get_last_index(),
                 context,
             );

@@ -57,6 +57,9 @@ pub enum DiskRecord<'a> {
     },
     /// Whether the copy is a duplicate (R55). An image without this record is none. It needs cluster version 2.
     Duplicate(bool),
+    /// The final checkpoint of an unloaded copy whose log ended at this position. Unlike a tombstone, it keeps
+    /// its state (R15). It needs cluster version 2.
+    UnloadedCopy(LogPosition),
 }
 
 impl FrameBody for DiskRecord<'_> {

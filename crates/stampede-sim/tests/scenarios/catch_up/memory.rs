@@ -1,6 +1,7 @@
 //! The memory of a server that returns, and of those that retain its log (R15).
 
 use stampede_core::{Durability, Resources, Worker};
+use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
 use stampede_sim::{FAILOVER_LIMIT, LIVENESS_TIMEOUT, Options, Simulation};
@@ -138,8 +139,11 @@ fn workers_do_not_admit_images_against_the_same_free_memory() {
     simulation.audit();
 }
 
-/// Stops all servers with memory durability gracefully, while [`SERVER`] has `resident_bytes` and fetches an image.
-fn check_graceful_stop_during_fetch(resident_bytes: u64) {
+/// With this resident size, an image does not fit beside its outdated copy.
+const UNLOADING_RESIDENT_BYTES: u64 = LIMIT_BYTES + MAX_MEMORY_EXCESS_BYTES - PARTITION_BYTES / 2;
+
+/// Returns a cluster with memory durability, in which [`SERVER`] has `resident_bytes`, and is isolated during a fetch.
+fn create_cluster_with_fetch(resident_bytes: u64) -> Simulation {
     let mut simulation = create_cluster(create_options(1).with_durability(Durability::Memory));
     write_all_rows(&mut simulation);
     simulation.stop_server(SERVER);
@@ -151,13 +155,28 @@ fn check_graceful_stop_during_fetch(resident_bytes: u64) {
         let mut replicas = simulation.iterate_workers(SERVER).flat_map(Worker::iterate_replicas);
         replicas.any(|replica| replica.get_local_copy().count_staged_bytes() > 0)
     });
-    let servers = simulation.list_servers();
     // The fetch must not end before the servers stop.
     simulation.isolate_server(SERVER);
+    simulation
+}
+
+fn stop_servers(simulation: &mut Simulation, servers: &[ServerId]) {
     servers.iter().for_each(|&server| simulation.stop_server(server));
     simulation.wait_until("all servers have exited", |simulation| {
         servers.iter().all(|&server| !simulation.is_running(server))
     });
+}
+
+fn has_unloaded_copy(simulation: &Simulation) -> bool {
+    let mut replicas = simulation.iterate_workers(SERVER).flat_map(Worker::iterate_replicas);
+    replicas.any(|replica| replica.get_local_copy().is_unloaded())
+}
+
+/// Stops all servers with memory durability gracefully, while [`SERVER`] has `resident_bytes` and fetches an image.
+fn check_graceful_stop_during_fetch(resident_bytes: u64) {
+    let mut simulation = create_cluster_with_fetch(resident_bytes);
+    let servers = simulation.list_servers();
+    stop_servers(&mut simulation, &servers);
     simulation.audit();
 }
 
@@ -166,9 +185,22 @@ fn graceful_stop_during_a_fetch_needs_no_operator_with_memory_durability() {
     check_graceful_stop_during_fetch(LIMIT_BYTES);
 }
 
-/// A known issue: the final checkpoint of an unloaded copy is a tombstone.
 #[test]
-#[should_panic(expected = "every partition is healthy")]
 fn graceful_stop_after_a_copy_was_unloaded_needs_no_operator_with_memory_durability() {
-    check_graceful_stop_during_fetch(LIMIT_BYTES + MAX_MEMORY_EXCESS_BYTES - PARTITION_BYTES / 2);
+    check_graceful_stop_during_fetch(UNLOADING_RESIDENT_BYTES);
+}
+
+/// Otherwise its vote would count in a restart election after any number of later memberships (R5).
+#[test]
+fn saved_unloaded_copy_of_a_former_member_is_removed() {
+    let mut simulation = create_cluster_with_fetch(UNLOADING_RESIDENT_BYTES);
+    stop_servers(&mut simulation, &[SERVER]);
+    simulation.add_server(1);
+    simulation.heal_network();
+    simulation.wait_until_healthy();
+    simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
+    simulation.start_server(SERVER);
+    simulation.wait_until("the server has replayed its checkpoint", has_unloaded_copy);
+    assert!(simulation.run_until(FAILOVER_LIMIT, |simulation| !has_unloaded_copy(simulation)));
+    simulation.audit();
 }
