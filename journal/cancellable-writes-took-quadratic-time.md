@@ -12,4 +12,4 @@ So scans take a bounded fraction of the elapsed time.
 A scan also tests [their ancestors](parent-context-ended-before-its-child.md). With 1,000 goroutines on 50 rows and four nested contexts for each call, a model tester measured about 10,000 commits a second
 instead of 22,300 with Go 1.19, and 18,400 instead of 29,300 with Go 1.26.3. No call failed. Sharing scans by the number of contexts instead of writes has not been tried.
 
-**Test.** `test_cancellable_writes_of_one_row_take_linear_memory`.
+**Tests.** `test_cancellable_writes_of_one_row_take_linear_memory`. `test_writes_of_one_row_with_nested_contexts_share_their_scans` is an expected failure: 1,000 writes poll a context about 600,000 times.

@@ -58,3 +58,7 @@ Its test therefore bounds the rate of handovers.
 
 The first row's longest gaps, including the time after the last start, were 23, 44 and 54 ms. **A wrong guess** was that the fork of the large generator caused the gap of about 20 ms
 in each start. The generator's lag fell, but that gap stayed. The long gaps of the second row were all in the stop of the third server. Their cause is unknown, and the two builds differ in too much to compare them.
+
+The simulator shows such a gap with 256 partitions, 3,000 checkouts a second and a CPU cost of 100 us for each KiB: 131 to 142 ms in each of six seeds, at any of the three servers.
+That is the vote timeout of 120 ms and a resend. In one trace the wait began 85 ms after the server's exit, so a home had probably sent a `Prepare` there by an outdated route. **It is not fixed**, and
+`rolling_restart_delays_no_checkout_by_a_tenth_of_a_second` is an expected failure.

@@ -46,7 +46,8 @@ These were not traced. After the fixes above, the first and the last passed at o
 ## The goodput above the capacity has a small margin
 
 `goodput_above_the_capacity_holds_when_rounds_are_slow` failed without an offset at bd788bad, with 1,147 commits a second, and passed again at 72245bfd. Offsets 0 to 15 there give 1,208 to 1,459, with a mean of 1,327 and a
-standard deviation of 80. So about one in 20 changes of timings fails it. **It is not fixed**, and the test is unchanged.
+standard deviation of 80. So about one in 20 changes of timings fails it. **It is not fixed**, and the test is unchanged. At cbfbbffc, offsets 13 and 31 of the first 38 miss the bound, with 1,149 and 1,194, and offset 3 commits over 2,040.
+The expected failure `few_interactive_baskets_keep_the_goodput_when_rounds_are_slow` starts with offset 13. It requires 85% of the arrivals, because no seed would miss 1,200 reliably after a change of timings.
 
 No commit since 2b73da5a has lowered it. The example `stability`, with the same load and a migration, commits 1,317 a second there from the third second on, and 1,507 at 601caa20. Each is the mean of 16 seeds, which deviate by about 200.
 

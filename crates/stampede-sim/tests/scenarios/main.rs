@@ -33,6 +33,7 @@ mod random;
 mod reads;
 mod restarts;
 mod sale;
+mod sale_delays;
 mod shared_rounds;
 mod slow_clients;
 mod slow_copies;

@@ -135,6 +135,23 @@ fn goodput_above_the_capacity_holds_when_rounds_are_slow() {
     }
 }
 
+/// The cause of the small margin above. Without the interactive baskets, the cluster commits every arrival.
+#[test]
+#[should_panic(expected = "the interactive baskets have lowered the goodput")]
+fn few_interactive_baskets_keep_the_goodput_when_rounds_are_slow() {
+    // Nearly every seed shows the bug. With the first, which is the seed offset 13, the test above has failed too.
+    for seed in (13..18).map(|offset| 1 + (offset << 32)) {
+        let mut experiment = create_lock_bound_experiment(seed);
+        experiment.mix = BasketMix { max_size: 60, interactive_fraction: 0.02, ..experiment.mix };
+        let commit_counts = experiment.measure_goodput(2400.0, 8);
+        let goodput = commit_counts[2..].iter().sum::<usize>() / 6;
+        assert!(
+            100 * goodput >= 85 * 2400,
+            "the interactive baskets have lowered the goodput to {goodput} with seed {seed}: {commit_counts:?} commits a second"
+        );
+    }
+}
+
 #[test]
 fn baskets_on_a_slow_network_recover_from_a_slow_server_within_a_second() {
     for seed in 1..=5 {
