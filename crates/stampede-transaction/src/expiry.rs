@@ -16,7 +16,7 @@ use stampede_state::{PackedKey, encode_expiry_key};
 use stampede_store::Key;
 
 pub(crate) use self::on_expire::BlockedExpiries;
-use self::on_expire::{create_updates, expire_with_updates};
+use self::on_expire::{create_updates, delete_expired_targets, expire_with_updates};
 use crate::TICK_PERIOD;
 use crate::admission::is_log_credit_exhausted;
 use crate::changes::write_expiry;
@@ -231,6 +231,14 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     context.finish_dated_entry();
 }
 
+/// Adds the deletion of the overdue row `key`, which has no `on_expire`, to a new entry.
+fn expire_without_updates(context: &mut Context, key: Key) {
+    context.statistics.counters.expired_row_count += 1;
+    // A cut includes an entry only if it includes all of its timestamps (R32).
+    context.primary.finish_entry();
+    write_expiry(context, key, None);
+}
+
 /// Adds the deletion of the overdue row `key`, unless it is already deleted, to the log. A row with
 /// `on_expire` stays if the turn has no budget left, or if locks block that, whose rows then join `blocked`.
 /// Returns false if the row stays.
@@ -243,16 +251,17 @@ pub(crate) fn delete_overdue_row(
     if is_key_group(key.group) {
         apply_due_steps(context);
         delete_overdue_key(context, key);
-    } else if let Some(record) = context.primary.get_state().get_store(Space::Rows).get(key) {
+    } else if let Some(record) = context.primary.get_state().get_store(Space::Rows).get(key)
+        // A row without an expiry time is one that an `on_expire` has created again.
+        && let Some(expiry_ms) = StoredRow::decode_expiry(record.value)
+    {
         if !StoredRow::has_on_expire(record.value) {
-            context.statistics.counters.expired_row_count += 1;
-            // A cut includes an entry only if it includes all of its timestamps (R32).
-            context.primary.finish_entry();
-            write_expiry(context, key, None);
+            expire_without_updates(context, key);
         } else if context.policies.budget.is_exhausted() {
             return false;
         } else {
             let updates = create_updates(key, decode_row(record.value).on_expire);
+            delete_expired_targets(context, &updates, expiry_ms, requester);
             return expire_with_updates(context, key, updates, requester, blocked);
         }
     }

@@ -6,8 +6,10 @@ use stampede_execution::{Access, Execution, Mode, Source};
 use stampede_protocol::Transaction;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{ExpiryUpdate, iterate_keys, split_group};
+use stampede_protocol::transaction::StoredRow;
 use stampede_store::{GroupHash, Key};
 
+use super::{WORK_BYTES_PER_DELETION, expire_without_updates, is_skipped_row};
 use crate::changes::write_expiry;
 use crate::concurrency::{Requester, Verdict};
 use crate::context::Context;
@@ -83,6 +85,34 @@ pub(super) fn create_updates(key: Key, on_expire: &[u8]) -> Transaction {
     updates
 }
 
+/// Deletes each unlocked row of `updates` that a scan may have reported as absent while the row with these
+/// updates, which expires at `expiry_ms`, still existed. The updates then create it again.
+///
+/// The skipped ranges cannot decide this: they can be forgotten, and a table scan records none.
+pub(super) fn delete_expired_targets(
+    context: &mut Context,
+    updates: &Transaction,
+    expiry_ms: u64,
+    requester: &Requester,
+) {
+    let skipped_ms = context.service.expiry.skipped_ms;
+    for update in iterate_keys(updates.as_bytes()) {
+        let key = Key { group: update.group, sort_key: update.sort_key };
+        let rows = context.primary.get_state().get_store(Space::Rows);
+        let deletion = Access::new(key, rows.hash_group(key.group), Mode::Write);
+        if let Some(record) = rows.get_with_hash(key, deletion.hash)
+            && StoredRow::decode_expiry(record.value)
+                .is_some_and(|target_ms| target_ms < expiry_ms || target_ms <= skipped_ms)
+            && !StoredRow::has_on_expire(record.value)
+            && (context.locks.is_row_free(&deletion, requester) || is_skipped_row(context, key))
+        {
+            context.policies.budget.charge_work(WORK_BYTES_PER_DELETION + record.value.len());
+            expire_without_updates(context, key);
+            context.primary.finish_entry();
+        }
+    }
+}
+
 /// Deletes the overdue row `key` and applies its `updates` in an entry of their own, unless locks block
 /// them. An update that cannot apply to its row, for a type, an overflow or a size, is dropped, and so is
 /// one of the row `key` itself. Returns whether the row is deleted.
@@ -103,7 +133,7 @@ pub(super) fn expire_with_updates(
             key_retention: context.messenger.turn.settings.key_retention,
             overdue_ranges: state.get_overdue_ranges(),
             write_version: context.primary.get_next_index(),
-            // An updated row that is overdue itself expires after this one.
+            // An overdue row that `delete_expired_targets` has kept expires after this one.
             clock_ms: 0,
             is_intent: false,
             is_budget_exhausted: false,

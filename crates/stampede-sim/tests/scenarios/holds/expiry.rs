@@ -152,3 +152,18 @@ fn chosen_sort_key_of_the_expiring_row_does_not_repeat_the_expiry() {
     shop.simulation.run_for(to_millis(500));
     assert_eq!(shop.read_stock(), [1, 0]);
 }
+
+#[test]
+fn hold_and_its_overdue_target_expire_in_the_order_of_their_expiry_times() {
+    for (target_ttl_ms, expected_row) in [(1, Some(Row::new().with("count", 2))), (3, None)] {
+        let Shop { mut simulation, item, .. } = Shop::new([0, 0]);
+        let (target, hold, mut puts) = (("limits", &item), ("holds", &item), Transaction::new());
+        puts.put(target, &Row::new().with("count", 5)).set_ttl_ms(target_ttl_ms);
+        let on_expire = OnExpire::new().with_update("limits", "", [("count", 2)]);
+        puts.put(hold, &Row::new()).set_ttl_ms(2).set_on_expire(&on_expire);
+        simulation.execute(0, &puts).unwrap();
+        simulation.run_for(to_millis(5));
+        assert_eq!(simulation.read_row(hold), None);
+        assert_eq!(simulation.read_row(target), expected_row, "target_ttl_ms={target_ttl_ms}");
+    }
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_protocol::mutation::Space;
+use stampede_protocol::operation::OnExpire;
 use stampede_protocol::result::read_scan_result;
 use stampede_protocol::time::Timestamp;
 
@@ -203,4 +204,38 @@ fn backup_settles_an_intent_that_has_skipped_rows() {
     let rows = backup.images.iter().flat_map(|image| image.snapshot.iterate_rows());
     // The deposit, the receipt, `x` and `y`.
     assert_eq!(rows.map(Result::unwrap).count(), 4);
+}
+
+#[test]
+fn on_expire_creates_a_row_that_a_scan_has_skipped() {
+    // The hold expires 5 ms before the row or 140 ms after it. A new primary lacks the skipped ranges.
+    for (hold_delay_ms, changes_primary) in [(150, false), (5, false), (5, true)] {
+        let ((mut simulation, key, end), mut puts) = (create_expiring_rows(), Transaction::new());
+        let (target, hold) = (("holds", &key, "190000x"), ("carts", &key));
+        let ttl = end - simulation.get_time();
+        puts.put(target, &Row::new().with("count", 5)).set_ttl(ttl + to_millis(10));
+        puts.put(hold, &Row::new())
+            .set_ttl(ttl + to_millis(hold_delay_ms))
+            .set_on_expire(&OnExpire::new().with_update("holds", "190000x", [("count", 2)]));
+        simulation.execute(0, &puts).unwrap();
+        simulation.run_for(end + to_millis(20) - simulation.get_time());
+        assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 0);
+        if changes_primary {
+            let primary = simulation.find_primary(PARTICIPANT).unwrap();
+            let successor = simulation.list_servers().into_iter().find(|&id| id != primary);
+            simulation.migrate(PARTICIPANT, successor.unwrap());
+        }
+        // A request applies the later `on_expire`, and one sweep meets both the earlier one and its row.
+        if hold_delay_ms > 10 {
+            simulation.run_for(end + to_millis(160) - simulation.get_time());
+            assert_eq!(simulation.read_row(hold), None);
+        }
+        assert!(simulation.count_records(PARTICIPANT, Space::Rows) > ROW_COUNT / 4);
+        simulation.run_for(to_millis(1500));
+        assert_eq!(
+            simulation.read_row(target),
+            Some(Row::new().with("count", 2)),
+            "hold_delay_ms={hold_delay_ms}, changes_primary={changes_primary}"
+        );
+    }
 }
