@@ -63,7 +63,17 @@ The lock then ends once the new primary's clock is 2 s above the vote, whatever 
 **Cost.** After a change of primary, writes to a feed's tables wait for the intents in flight. If the home of one is unavailable, they wait or are refused for up to 2 s, or 4 s while the commit clock is ahead.
 A commit that is over 2 s above its vote takes a third round.
 
-The tests are the last three of `reads::feed_order`.
+The tests are in `reads::feed_order`.
+
+### A recovered intent that queues elsewhere
+
+A model tester of the core found that a move or a crash stopped unrelated writes for 2 s while 300 checkouts queued for rows of other partitions. Their intents held the lock for as long as they queued,
+and new writes were younger, so they wounded none.
+
+The new primary now wounds each holder of that lock at once. A home that waits revokes the intent and prepares again, as after any wound, and one that has decided sends its `Commit`. The lock still ends only with its intents or by the clock,
+so the order is as safe as before. The test is `recovered_intents_that_queue_in_other_partitions_do_not_delay_the_tables_of_feeds`, which measured 1.6 s before.
+
+**Cost.** One more message for each such intent, and a second `Prepare` for each whose attempt waits. An attempt that only awaits the vote of a silent third partition keeps the lock until it restarts, for at most the same 2 s.
 
 ## A slow participant
 

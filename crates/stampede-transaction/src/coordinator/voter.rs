@@ -84,7 +84,7 @@ impl Voter {
         matches!(self.vote, Vote::Awaited | Vote::Queued)
     }
 
-    /// Returns whether an older transaction waits for the intent that the vote names or will name.
+    /// Returns whether the participant has wounded the intent that the vote names or will name.
     pub fn is_wounded(&self) -> bool {
         self.wounded_index > self.revoked_index
             && (self.is_awaited()

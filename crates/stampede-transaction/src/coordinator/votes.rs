@@ -264,7 +264,7 @@ impl Votes {
         self.has_wounds |= voter.is_wounded();
     }
 
-    /// Gives up the intents that older transactions wait for, and prepares their participants again.
+    /// Gives up the wounded intents, and prepares their participants again.
     /// The attempt keeps its other intents. Returns whether it gave any up.
     pub fn revoke_wounded_intents(&mut self, context: &mut Context, plan: &Plan) -> bool {
         let mut has_revoked = false;

@@ -3,6 +3,7 @@
 //! The home of such an intent may have raised the clock of the earlier primary's server, and reported its commit. So
 //! the intent holds one more lock, which every write to those tables awaits. An unavailable home must not stop these
 //! writes. The lock therefore ends once the clock has passed every timestamp that the home can have reported.
+//! Nor must an attempt that waits in another partition, so each holder is wounded, whatever its rank.
 
 use std::time::Duration;
 

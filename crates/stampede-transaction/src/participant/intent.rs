@@ -194,10 +194,12 @@ impl InstalledIntent {
         context.locks.set_stalled(&mut self.held, false);
     }
 
-    /// Tells the home if an older transaction waits for the intent.
+    /// Tells the home if an older transaction waits for the intent, or if it holds the feed lock.
     pub fn send_wound(&mut self, context: &mut Context, header: &IntentHeader) {
         let age = self.timer.get_age(context.now);
-        if !self.is_wounded && context.locks.has_older_waiter(&self.held, age) {
+        if !self.is_wounded
+            && (self.has_feed_lock || context.locks.has_older_waiter(&self.held, age))
+        {
             self.is_wounded = true;
             let home = context.messenger.locate_primary(header.home, header.attempt);
             context.send_message(home, ImmediateMessage::Wound(self.index));

@@ -238,6 +238,7 @@ impl Participant {
             let mut intent =
                 InstalledIntent::recover_locks(context, logged, &requester, slot, index);
             intent.send_inquiry(context, &header);
+            intent.send_wound(context, &header);
             self.entries
                 .insert_entry(context.service, Entry { header, stage: Stage::Installed(intent) });
         }

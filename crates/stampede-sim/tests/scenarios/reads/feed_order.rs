@@ -377,3 +377,34 @@ fn new_primary_of_the_home_awaits_only_the_primary_of_a_participant_and_for_a_li
     assert!(usual_pause.max(follower_pause) < to_millis(20), "{context}");
     assert!((to_millis(200)..to_millis(250)).contains(&primary_pause), "{context}");
 }
+
+#[test]
+fn recovered_intents_that_queue_in_other_partitions_do_not_delay_the_tables_of_feeds() {
+    let mut options = Options { partition_count: 4, ..create_options(22) };
+    options.network.latency = to_millis(1);
+    let mut simulation = create_cluster(options);
+    create_feed(&mut simulation, "orders", &["orders"], u64::MAX);
+    let [key, stock_keys @ ..] =
+        [PARTICIPANT, HOME, KEY_PARTITION].map(|partition| simulation.find_key(partition));
+    let tickets = Vec::from_iter((0..300).map(|index| {
+        let mut checkout = Transaction::new();
+        for stock_key in &stock_keys {
+            checkout.update(("stock", stock_key)).set("note", &*"x".repeat(100));
+        }
+        checkout.insert(("orders", &key, &index.to_string()), &Row::new());
+        simulation.start_transaction(1, &checkout)
+    }));
+    simulation.run_for(to_millis(200));
+    let primary = simulation.find_primary(PARTICIPANT).unwrap();
+    let successor = simulation.get_members(PARTICIPANT).into_iter().find(|&id| id != primary);
+    let mut put = Transaction::new();
+    put.put(("orders", &key, "unrelated"), &Row::new());
+    simulation.migrate(PARTICIPANT, successor.unwrap());
+    let start_time = simulation.get_time();
+    simulation.execute(2, &put).unwrap();
+    let latency = simulation.get_time() - start_time;
+    assert!(latency < to_millis(50), "latency={latency:?}");
+    assert!(simulation.count_marks("intent recovered") > 0);
+    assert!(tickets.iter().any(|&ticket| !simulation.has_reply(ticket)), "the queue has ended");
+    tickets.into_iter().for_each(|ticket| _ = simulation.wait_for_transaction(ticket).unwrap());
+}
