@@ -78,16 +78,18 @@ Neither was reported. Comparing only the last index would miss every longer log,
 
 **Fix.** A group from old disks begins with a restart election (R6), which is rare. So its winner logs a metadata record with the last 16 of them, each with its index and the winner's incarnation. An image
 includes that record, and a notice of removal repeats it. Two logs of one lineage must agree on the elections up to the index that both have committed, or else the partition stops. `recover` compares the records too.
+The barrier of `recover --trust-disks` writes it too, with the first index that it skips.
 A restore replaces the record, so elections before it do not count. The record names its cluster, because a standby of version 0.2.0 copies it.
 
 One copy is still replaced, with an error in the log: that whose own election is the first difference, and which has no timestamp after it. So servers that start from old disks and serve nobody need no operator.
 The first version instead required that no unapplied entry changes anything. That stopped the system partition, whose planner writes after every election, and whose last entry is uncommitted after a replay.
 
-**Tests.** Six more in `former_members::rival_groups`, five of which failed without the fix.
+**Tests.** Seven in `former_members::rival_groups`, six of which failed without the fix.
 
 **Cost.** One entry of up to 500 bytes for each partition at each restart election, and as many bytes in a notice. It needs cluster version 2. An old group with commits now stops the current one when they meet.
+So does a returning copy with commits that `--trust-disks` has lost to an old disk.
 
-**Remains.** Only the indexes are compared for a group that has had 16 further restart elections, that began below cluster version 2, or that `recover --trust-disks` has elected. An append carries no record,
+**Remains.** Only the indexes are compared for a group that has had 16 further restart elections, or that began below cluster version 2. An append carries no record,
 so a copy accepts a rival's entries if that log retains one with the index and the epoch of the copy's own. Changes of settings have no timestamp, and so stop nothing in the case above.
 
 ## Everything else that a start reads

@@ -2,7 +2,7 @@
 
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::id::ClusterId;
+use stampede_protocol::id::{ClusterId, LogIndex};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::recovery::{RestartElection, RestartHistory};
 use stampede_state::PartitionState;
@@ -11,7 +11,7 @@ use stampede_store::Key;
 use crate::recovery_history::RECORD_TAG;
 use crate::{Context, PrimaryHandle, View, get_restore_index};
 
-/// The group of the metadata record that follows the barrier of each restart election.
+/// The group of the metadata record that each restart election and each `recover --trust-disks` writes.
 pub const RESTART_GROUP: &[u8] = b"restart elections";
 
 fn get_cluster_id(view: View<'_>) -> Option<ClusterId> {
@@ -33,25 +33,35 @@ pub(crate) fn read_restart_history(state: &PartitionState, view: View<'_>) -> Re
     history
 }
 
+/// Returns the value of the record for an election that this process has won with a log that ends before `index`.
+pub(crate) fn encode_restart_record(
+    state: &PartitionState,
+    index: LogIndex,
+    view: View<'_>,
+) -> Option<Vec<u8>> {
+    if view.cluster.cluster_version < ClusterVersion::SECOND {
+        return None;
+    }
+    let mut history = read_restart_history(state, view);
+    let (winner, max_timestamp) = (view.turn.member.incarnation, state.get_max_timestamp());
+    history.record_election(RestartElection { index, winner, max_timestamp });
+    let mut value = Vec::new();
+    encode(&mut value, &(RECORD_TAG, get_cluster_id(view), history));
+    Some(value)
+}
+
 /// Logs the restart election that `primary` has won.
 pub(crate) fn log_restart_election(mut primary: PrimaryHandle<'_>, context: &Context<'_>) {
-    if context.cluster.cluster_version < ClusterVersion::SECOND {
-        return;
+    if let Some(value) =
+        encode_restart_record(primary.get_state(), primary.get_next_index(), context.get_view())
+    {
+        let (space, group) = (Space::Metadata, RESTART_GROUP);
+        primary.open_entry().write_mutation(Mutation {
+            space,
+            group,
+            sort_key: &[],
+            value: Some(&value),
+        });
+        primary.finish_entry();
     }
-    let mut history = read_restart_history(primary.get_state(), context.get_view());
-    history.record_election(RestartElection {
-        index: primary.get_next_index(),
-        winner: context.turn.member.incarnation,
-        max_timestamp: primary.get_state().get_max_timestamp(),
-    });
-    let mut value = Vec::new();
-    encode(&mut value, &(RECORD_TAG, get_cluster_id(context.get_view()), history));
-    let (space, group) = (Space::Metadata, RESTART_GROUP);
-    primary.open_entry().write_mutation(Mutation {
-        space,
-        group,
-        sort_key: &[],
-        value: Some(&value),
-    });
-    primary.finish_entry();
 }

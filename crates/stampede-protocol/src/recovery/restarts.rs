@@ -10,10 +10,10 @@ use crate::time::CommitTimestamp;
 /// The number of elections that a history retains.
 const MAX_ELECTION_COUNT: usize = 16;
 
-/// One restart election (R6).
+/// One restart election (R6), which `recover --trust-disks` may have forced (R19).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestartElection {
-    /// The index of the entry that records it.
+    /// The index of the entry that records it, or the first index that this entry has skipped.
     pub index: LogIndex,
     /// The process that won it.
     pub winner: Incarnation,

@@ -47,7 +47,7 @@ use self::tracker::{ProgressTracker, Quorum};
 use crate::coverage_marks::Mark;
 use crate::local_copy::RECOVERY_GROUP;
 use crate::log::{RecoveryBarrier, ReplicatedLog};
-use crate::restart_history::read_restart_history;
+use crate::restart_history::{RESTART_GROUP, encode_restart_record, read_restart_history};
 use crate::restore::{DATA_LOSS_GROUP, EARLIER_DATA_LOSS_GROUP, get_data_loss_index};
 use crate::{Context, LocalCopy, View};
 
@@ -254,7 +254,9 @@ impl Primary {
         let epoch = copy.get_epoch();
         tracing::warn!(partition = %copy.get_partition(), %epoch, "forced recovery");
         context.record_mark(Mark::ForcedElectionWon);
-        let index = election.first_index.max(copy.log.finish_entry() + 1);
+        let next_index = copy.log.finish_entry() + 1;
+        let index = election.first_index.max(next_index);
+        let restart_record = encode_restart_record(&copy.state, next_index, context.get_view());
         let record = copy.encode_recovery_record(election, index);
         let mutation = Mutation {
             space: Space::Metadata,
@@ -274,6 +276,8 @@ impl Primary {
                 let (group, value) = (EARLIER_DATA_LOSS_GROUP, Some(&value[..]));
                 mutations.push(Mutation { group, sort_key, value, ..mutation });
             }
+        } else if let Some(value) = &restart_record {
+            mutations.push(Mutation { group: RESTART_GROUP, value: Some(value), ..mutation });
         }
         self.append_skipping_barrier(index, &mutations, configuration, copy, context);
     }

@@ -273,6 +273,27 @@ fn current_group_replaces_a_group_from_old_disks_that_has_committed_nothing() {
     assert_eq!(row.get_integer(FIELD), Some(DEPOSIT_COUNT));
 }
 
+/// Its barrier skips every index of the current log.
+#[test]
+fn group_that_a_recovery_elects_from_old_disks_deletes_no_current_copy() {
+    let mut moved = MovedPartition::new(1);
+    moved.simulation.allow_rival_groups();
+    moved.disconnect_groups();
+    moved.start_former_members(moved.disks_with_copies.clone());
+    let [absent, trusted @ ..] = moved.former_members;
+    moved.simulation.kill_server(absent);
+    moved.simulation.run_for(FAILOVER_LIMIT);
+    for partition in [PartitionId::SYSTEM, HOME] {
+        recover_partition(&mut moved.simulation, partition, &trusted, Remedy::TrustDisks);
+    }
+    moved.simulation.start_server(absent);
+    moved.simulation.run_for(3 * FAILOVER_LIMIT);
+    moved.raise_rival_epoch();
+    moved.restart_members_beside_rivals();
+    moved.assert_current_copies_remain();
+    assert_eq!(moved.simulation.find_primary(HOME), None);
+}
+
 #[test]
 fn notice_of_a_second_primary_in_the_same_epoch_stops_the_partition() {
     for member_index in 0..2 {
