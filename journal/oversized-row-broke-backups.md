@@ -16,6 +16,10 @@ so no `Prepare` or intent holds one, and no peer message or disk record has chan
 A model tester then found that only the home tested `admin` and the cluster version, so a refused import had already written thousands of rows, and `--dry-run` passed. If the check of the file
 finds such a row, the command now inspects every primary before its first write. That request needs `admin` too, and reports the active version.
 
+A model tester of the operator's tools found the same in `restore`: during a rolling upgrade, a primary of 0.2.0 refused the row after the other partitions were loaded. The check of the backup now notes such a row,
+in a table or a feed, and the command then changes nothing while a running server has 0.2.0. That costs one more pass over the loaded records. `reproductions/standby/restore_of_oversized_row_fails_midway.py` tests it with that release.
+A server of 0.2.0 that is down at the check, and becomes the primary during the restore, still interrupts it until that server is upgraded.
+
 **Tests.** `deletions_of_other_rows_do_not_hide_a_row_that_binding_would_make_too_large` failed before the fix. `stored_row_above_the_limit_is_kept` and
 `largest_page_takes_one_row_above_the_limit` cover stored rows. `only_an_administrator_imports_an_oversized_row_and_only_from_an_export` and
 `oversized_puts_are_exempt_only_from_the_row_limit` cover the import.

@@ -94,6 +94,12 @@ pub enum BackupError {
         /// The cluster that answers.
         found: ClusterId,
     },
+    /// A primary of release 0.2.0 would refuse its part of the backup.
+    #[error(
+        "the backup has a row above 1 MiB, which server {0} cannot restore, because it does not support cluster \
+         version 2; upgrade the servers first"
+    )]
+    OversizedRow(ServerId),
     /// A restore would overwrite rows.
     #[error("the cluster is not empty: partition {partition} holds {row_count} rows")]
     NotEmpty {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use stampede_client::{Client, Target};
-use stampede_protocol::cluster_version::{ClusterVersion, ServerVersions};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::recovery::RestoreMetadata;
 use stampede_protocol::standby::{Opening, Role, StandbyRequest};
@@ -14,7 +13,8 @@ use super::fence::{claim_fence, supports_claims};
 use super::source_check::fetch_partition_sources;
 use super::{ClusterRoles, StandbyError, collect_reports, complete_request, set_fenced};
 use crate::cluster::{
-    fetch_client_generation, finish_new_lineage, inspect_replica, skip_lost_generations,
+    fetch_client_generation, find_outdated_server, finish_new_lineage, inspect_replica,
+    skip_lost_generations,
 };
 use crate::versions::{DATA_LOSS_INTERVAL, RestoreSource, fetch_median_time};
 
@@ -34,10 +34,8 @@ pub async fn remove_claimed_fence(client: &Client) -> Result<(), StandbyError> {
 
 /// Fails if a running server cannot decode [`StandbyRequest::RemoveFence`], and so would keep its partitions fenced.
 async fn check_server_releases(client: &Client) -> Result<(), StandbyError> {
-    let is_supported = |versions: ServerVersions| versions.supported.max >= ClusterVersion::SECOND;
-    (client.get_upgrade_status().await?.servers.iter())
-        .find(|server| !server.is_down && !server.versions.is_some_and(is_supported))
-        .map_or(Ok(()), |server| Err(StandbyError::ServerNotUpgraded(server.id)))
+    (find_outdated_server(client).await?)
+        .map_or(Ok(()), |server| Err(StandbyError::ServerNotUpgraded(server)))
 }
 
 /// A successor may have committed in every partition, so this also opens those that have missed the fence.
