@@ -32,3 +32,14 @@ A copy that was made within 5 s of the cut's time passes for the original.
 and prints both flags for its repetition. The test is `time_in_a_copy_of_release_0_2_0_without_modification_times_must_be_a_commit_time`.
 
 **Cost.** Such a copy needs `--commit-time` although its clocks were correct. So does an original at the times that 0.2.0 stored over 5 s late, or if the storage's clock was that wrong. That ends once the retention has removed the chains of 0.2.0.
+
+## Modification times that are early (open)
+
+**Found by** a model tester of the operator's tools. With correct clocks in the servers and the backup process, modification times that were 3 s early refused 10 of 10 times, and the error blamed the commit times.
+A storage whose clock is behind causes that, and so does an archive that rounds to 2 s or changes the time zone.
+
+**No check can accept those times safely.** If the servers and the backup process are 3 s ahead of a correct storage, the backup has the same bytes and the same modification times,
+and a restore to a true time omits the commits of the 3 s before it. Trusting the writer's clock, or tolerating a lag of the storage, accepts that backup too. Only the operator knows which clock was wrong.
+
+**Change.** The error names the clock that contradicts the commit times, and says to add `--commit-time` if the servers' clocks were correct. The same times are refused as before, so it costs nothing.
+`lead_that_only_the_modification_times_show_is_refused_and_names_them` and the expected failure `storage_clock_that_is_behind_refuses_no_time` read the same backup.

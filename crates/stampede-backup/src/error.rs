@@ -56,13 +56,19 @@ pub enum BackupError {
         /// The last earlier and the first later time that can be restored, as far as they exist.
         nearest: Vec<String>,
     },
-    /// The requested time is among commit times that were this far ahead of the wall clock.
+    /// The requested time is among commit times that were ahead of another clock. Either may have been wrong.
     #[error(
-        "commit times were {} s ahead of the wall clock there, so that time may omit commits that were \
-         acknowledged before it; pass a commit time with --commit-time, or no time for the end of the backup",
-        .0.as_secs()
+        "commit times there are {} s ahead of {time_source}; if the servers' clocks were correct, add \
+         --commit-time; otherwise that time may omit commits that were acknowledged before it, so pass a commit \
+         time with --commit-time, or no time for the end of the backup",
+        lead.as_secs()
     )]
-    CommitTimesAhead(std::time::Duration),
+    CommitTimesAhead {
+        /// The difference between the two.
+        lead: std::time::Duration,
+        /// The description of the other clock.
+        time_source: &'static str,
+    },
     /// Neither a manifest nor its modification time shows whether its cut was ahead of the wall clock.
     #[error(
         "cannot check whether commit times were ahead of the wall clock there, because version 0.2.0 wrote that \

@@ -14,7 +14,7 @@ use stampede_state::select_table_records;
 
 use super::contiguity::{EntryTracker, LegacyGapDetector, UnprovenEntries};
 use super::format_time;
-use super::head::check_head;
+use super::head::{ChainTail, check_head};
 use super::location::{Chain, Location, Marker, create_damage_error};
 use super::manifest::{find_earliest_writer_time, read_cluster_id, read_manifest, read_manifests};
 use crate::assembler::FileAssembler;
@@ -48,6 +48,8 @@ pub struct ExtractOptions<'a> {
 #[derive(Default)]
 struct ChainContents {
     objects: Vec<ObjectName>,
+    /// The number of objects that each cut needs, and its timestamp.
+    cuts: Vec<(usize, CommitTimestamp)>,
     unproven_entries: VecDeque<UnprovenEntries>,
 }
 
@@ -95,6 +97,9 @@ impl CutSearch {
                 Ok(Some(found)) if self.timestamp.is_some() => return Ok(found),
                 Ok(Some(found)) => {
                     let later = self.search_predecessor(location, &chains, found.0.cut).await?;
+                    // The last cuts of that chain may lack their changes.
+                    let later =
+                        later.filter(|(plan, _)| plan.cut.timestamp > found.0.cut.timestamp);
                     return Ok(later.unwrap_or(found));
                 }
                 Ok(None) => {}
@@ -158,10 +163,25 @@ impl CutSearch {
             self.has_unlisted_changes |= location.check_chain_end(chain, last_sequence).await?;
         }
         let Some(last_sequence) = last_sequence else { return Ok(None) };
+        let (mut tail, mut tail_damage) = (ChainTail::read_tail(location, chain).await?, None);
         let (mut manifests, mut last_plan) =
             (read_manifests(location, chain, 0..=last_sequence), None::<Plan>);
         let (mut contents, mut entries) = (ChainContents::default(), EntryTracker::default());
         while let Some((manifest, _)) = manifests.try_next().await? {
+            if let Some(chain_tail) = &tail
+                && let Some(path) = chain_tail.find_missing_object(location, &manifest).await?
+            {
+                if self.timestamp.is_none() {
+                    self.warnings.push(format!(
+                        "the object {path} and all later changes are missing, so their commits are omitted: this \
+                         is a copy of a running backup, or the backup has lost its newest objects"
+                    ));
+                    break;
+                }
+                let last_timestamp = contents.cuts.iter().map(|&(_, timestamp)| timestamp).max();
+                let error = create_damage_error(&path, "is missing");
+                (tail, tail_damage) = (None, Some(append_last_time(error, last_timestamp)));
+            }
             let ranges = entries.add_manifest(chain, &manifest)?;
             let paths = &mut contents.objects;
             let first_index = paths.len();
@@ -176,6 +196,7 @@ impl CutSearch {
                 contents.unproven_entries.push_back(UnprovenEntries { object_count, ranges });
             }
             let Some((cut, event_count)) = manifest.cut else { continue };
+            contents.cuts.push((paths.len(), cut.timestamp));
             let plan = Plan {
                 chain,
                 cluster: manifest.summary.cluster,
@@ -207,6 +228,10 @@ impl CutSearch {
                             check_commit_clock_lead(location, later_manifest, timestamp).await?;
                         }
                     }
+                    // The caller then searches the previous chain.
+                    if let Some(error) = tail_damage {
+                        return Err(error);
+                    }
                     last_plan = Some(Plan { cut: Cut { timestamp, ..cut }, ..plan });
                     break;
                 }
@@ -226,9 +251,10 @@ async fn check_commit_clock_lead(
 ) -> Result<bool, BackupError> {
     // The clock of the storage may have been ahead too. The manifests from after its correction then show that.
     let modification_time = location.find_earliest_manifest_time(chain, sequence).await?;
-    let (cut_time, mut stored_time) = (Duration::from_nanos(cut.0), get_unix_time());
+    let cut_time = Duration::from_nanos(cut.0);
+    let mut reference = (get_unix_time(), "the clock of this machine");
     if modification_time + MAX_STORAGE_CLOCK_LAG > cut_time {
-        stored_time = stored_time.min(modification_time);
+        reference = reference.min((modification_time, "the modification times of the manifests"));
     }
     let manifest = read_manifest(location, chain, sequence).await?;
     let own_cut_time = manifest.cut.map(|(cut, _)| Duration::from_nanos(cut.timestamp.0));
@@ -237,11 +263,24 @@ async fn check_commit_clock_lead(
     if !is_time_preserved
         && let Some(writer_time) = find_earliest_writer_time(location, chain, sequence).await?
     {
-        stored_time = stored_time.min(writer_time);
+        reference = reference.min((writer_time, "the clock of the backup process"));
     }
+    let (stored_time, time_source) = reference;
     match cut_time.saturating_sub(stored_time) {
-        lead if lead >= MAX_COMMIT_CLOCK_LEAD => Err(BackupError::CommitTimesAhead(lead)),
+        lead if lead >= MAX_COMMIT_CLOCK_LEAD => {
+            Err(BackupError::CommitTimesAhead { lead, time_source })
+        }
         _ => Ok(is_time_preserved || manifest.unix_time.is_some()),
+    }
+}
+
+/// Names `last_timestamp`, the last cut before the damage, if `error` reports damage.
+fn append_last_time(error: BackupError, last_timestamp: Option<CommitTimestamp>) -> BackupError {
+    match (error, last_timestamp.map(format_time)) {
+        (BackupError::Damaged(problem), Some(time)) => {
+            BackupError::Damaged(format!("{problem}; only times up to {time} can be restored"))
+        }
+        (error, _) => error,
     }
 }
 
@@ -255,17 +294,11 @@ pub async fn extract_backup(
 ) -> Result<Vec<String>, BackupError> {
     let ExtractOptions { timestamp, is_commit_time, tables, is_gap_accepted } = options;
     let mut search = CutSearch { timestamp, is_commit_time, ..CutSearch::default() };
-    let (plan, ChainContents { objects, mut unproven_entries }) =
+    let (plan, ChainContents { objects, cuts, mut unproven_entries }) =
         search.search_location(location).await?;
     if timestamp.is_none() {
-        match check_head(location, plan.chain).await {
-            Err(BackupError::Damaged(problem)) => {
-                let last_time = format_time(plan.cut.timestamp);
-                let message = format!("{problem}; only times up to {last_time} can be restored");
-                return Err(BackupError::Damaged(message));
-            }
-            result => result?,
-        }
+        (check_head(location, plan.chain).await)
+            .map_err(|error| append_last_time(error, Some(plan.cut.timestamp)))?;
     }
     let (paths, (first_index, mut remaining_count)) =
         (&objects[..plan.object_count], plan.last_manifest);
@@ -277,9 +310,15 @@ pub async fn extract_backup(
     let mut objects = downloads.buffered(DOWNLOAD_CONCURRENCY).enumerate();
     while let Some((index, object)) = objects.next().await {
         report("downloading", index as u64, paths.len() as u64);
-        let ((content, checksum), (path, expected_checksum)) = (object?, &paths[index]);
+        let annotate_error = |error| {
+            let intact_cuts = cuts.iter().filter(|&&(object_count, _)| object_count <= index);
+            append_last_time(error, intact_cuts.map(|&(_, timestamp)| timestamp).max())
+        };
+        let ((content, checksum), (path, expected_checksum)) =
+            (object.map_err(annotate_error)?, &paths[index]);
         if checksum != *expected_checksum {
-            return Err(create_damage_error(path, "is not the one that its manifest lists"));
+            let error = create_damage_error(path, "is not the one that its manifest lists");
+            return Err(annotate_error(error));
         }
         let mut events = &content[..];
         while !events.is_empty() {

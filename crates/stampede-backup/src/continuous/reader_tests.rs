@@ -299,7 +299,7 @@ async fn time_among_commit_times_that_were_ahead_must_be_a_commit_time() {
     assert_eq!(extract_timestamp(&directory, Some(20)).await.unwrap(), 20);
     for timestamp in [now - hour_ns, now] {
         let error = extract_timestamp(&directory, Some(timestamp)).await.unwrap_err();
-        assert!(matches!(error, BackupError::CommitTimesAhead(_)), "{error}");
+        assert!(matches!(error, BackupError::CommitTimesAhead { .. }), "{error}");
         let options = ExtractOptions {
             timestamp: Some(CommitTimestamp(timestamp)),
             is_commit_time: true,
@@ -330,7 +330,7 @@ async fn past_lead_that_the_clock_of_the_storage_shared_is_detected() {
         }
         for timestamp in [1500 * SECOND_NS, 2002 * SECOND_NS] {
             let error = extract_timestamp(&directory, Some(timestamp)).await.unwrap_err();
-            assert!(matches!(error, BackupError::CommitTimesAhead(_)), "{error}");
+            assert!(matches!(error, BackupError::CommitTimesAhead { .. }), "{error}");
         }
         for timestamp in [1000 * SECOND_NS, 3000 * SECOND_NS] {
             assert_eq!(extract_timestamp(&directory, Some(timestamp)).await.unwrap(), timestamp);
@@ -360,7 +360,7 @@ async fn past_lead_is_detected_in_a_copy_without_modification_times() {
         }
         for timestamp in [1500, 2002].map(to_timestamp) {
             let error = extract_timestamp(&directory, Some(timestamp)).await.unwrap_err();
-            assert!(matches!(error, BackupError::CommitTimesAhead(_)), "{error}");
+            assert!(matches!(error, BackupError::CommitTimesAhead { .. }), "{error}");
         }
     }
 }
@@ -399,4 +399,92 @@ async fn time_in_a_copy_of_release_0_2_0_without_modification_times_must_be_a_co
             assert_eq!(extract_timestamp(&directory, timestamp).await.unwrap(), to_timestamp(3001));
         }
     }
+}
+
+/// Returns a chain whose manifests 0 to 4 have cuts at 20 to 24, without the changes of `missing_sequences`.
+async fn create_partial_copy(
+    head: Option<(u64, u64)>,
+    missing_sequences: &[u64],
+    is_legacy: bool,
+) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let mut chain = TestChain { is_legacy, ..TestChain::new(&directory, 2, 10) };
+    for index in 0..5 {
+        chain.append_manifest(index..=index, index, 20 + index).await;
+    }
+    if let Some((number, sequence)) = head {
+        write_head(&chain.location, Chain(number), sequence).await.unwrap();
+    }
+    for (sequence, checksum) in chain.location.list_changes(chain.chain, 0).await.unwrap() {
+        if missing_sequences.contains(&sequence) {
+            let path = chain.chain.locate_changes(sequence, checksum);
+            fs::remove_file(directory.path().join(path.as_ref())).unwrap();
+        }
+    }
+    directory
+}
+
+#[tokio::test]
+async fn copy_of_a_running_backup_ends_at_its_last_complete_cut_with_a_warning() {
+    for (head, previous_end, missing_sequences, expected_timestamp) in [
+        ((2, 2), 15, &[3, 4][..], 22),
+        ((2, 1), 15, &[4], 23),
+        ((1, 0), 15, &[2, 3, 4], 21),
+        ((1, 0), 15, &[0, 1, 2, 3, 4], 15),
+        ((1, 0), 23, &[2, 3, 4], 23),
+    ] {
+        let directory = create_partial_copy(Some(head), missing_sequences, false).await;
+        TestChain::new(&directory, 1, 5).append_manifest(0..=0, 0, previous_end).await;
+        let (timestamp, warnings) = extract_with(&directory, Default::default()).await.unwrap();
+        assert_eq!((timestamp, warnings.len()), (expected_timestamp, 1), "{warnings:?}");
+        assert!(warnings[0].contains(&format!("changes/{:012}", missing_sequences[0])));
+        assert_eq!(extract_timestamp(&directory, Some(timestamp)).await.unwrap(), timestamp);
+        extract_timestamp(&directory, Some(24)).await.unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn incomplete_end_of_the_previous_chain_does_not_replace_a_later_cut() {
+    let directory = create_partial_copy(Some((2, 1)), &[2, 3, 4], false).await;
+    TestChain::new(&directory, 3, 21).append_manifest(0..=0, 0, 23).await;
+    assert_eq!(extract_with(&directory, Default::default()).await.unwrap().0, 23);
+}
+
+#[tokio::test]
+async fn missing_changes_that_a_copy_cannot_explain_are_damage_and_name_the_last_time() {
+    for (head, missing_sequences, is_legacy) in [
+        (Some((2, 3)), &[3, 4][..], false),
+        (Some((2, 1)), &[3], false),
+        (None, &[3, 4], false),
+        (Some((2, 1)), &[3, 4], true),
+    ] {
+        let directory = create_partial_copy(head, missing_sequences, is_legacy).await;
+        let error = extract_timestamp(&directory, None).await.unwrap_err().to_string();
+        assert!(error.contains("changes/000000000003") && error.contains(".000000022Z"), "{error}");
+    }
+}
+
+/// Reads the time of a cut that equals the writer's clock, and whose manifest's modification time is 3 s earlier.
+async fn extract_with_early_modification_time() -> Result<u64, BackupError> {
+    let (directory, cut_time) = (TempDir::new().unwrap(), std::time::Duration::from_secs(1000));
+    let mut chain = TestChain { unix_time: Some(cut_time), ..TestChain::new(&directory, 1, 10) };
+    chain.append_manifest(0..=0, 0, cut_time.as_nanos() as u64).await;
+    let path = directory.path().join(chain.chain.locate_manifest(0).as_ref());
+    let modification_time = std::time::UNIX_EPOCH + cut_time - std::time::Duration::from_secs(3);
+    fs::File::open(path).unwrap().set_modified(modification_time).unwrap();
+    extract_timestamp(&directory, Some(cut_time.as_nanos() as u64)).await
+}
+
+/// The servers and the writer were 3 s ahead of a storage with a correct clock.
+#[tokio::test]
+async fn lead_that_only_the_modification_times_show_is_refused_and_names_them() {
+    let error = extract_with_early_modification_time().await.unwrap_err().to_string();
+    assert!(error.contains("3 s ahead of the modification times"), "{error}");
+}
+
+/// Known issue: a storage whose clock is 3 s behind leaves the same objects and modification times.
+#[tokio::test]
+#[should_panic(expected = "CommitTimesAhead")]
+async fn storage_clock_that_is_behind_refuses_no_time() {
+    extract_with_early_modification_time().await.unwrap();
 }
