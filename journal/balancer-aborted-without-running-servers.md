@@ -12,5 +12,5 @@ its own server's included. A suspected server has only 750 ms to report. The bal
 
 **Cost.** Nothing measurable: one comparison for each decision.
 
-**The other four runs** timed out before the cluster was ready. All of its traffic passes one unoptimized relay thread, and the servers rightly suspected each other after silences of over 200 ms.
-That test needs a machine that schedules this thread within the failure timeout.
+**The other four runs** timed out before the cluster was ready, as did six of six such runs after the fix, of which none aborted. Their servers reported stalled threads, or suspected each other after silences of over 200 ms.
+All traffic of that test also passes one unoptimized relay thread. So it needs a machine that schedules each thread within the failure timeout. At normal priority it passed five of five runs.

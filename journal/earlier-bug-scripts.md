@@ -44,3 +44,16 @@ All three stay listed. The runs on 0.2.0 are of both commits.
 | `large_transactions_exhaust_log_reserve` | 1 of 10 | 5 of 5 | It is rarer, but the failure beside an audit left a server not ready for 25 s |
 | `slow_disk_delays_failover` | 0 of 14 | 1 of 5 | Too rare for these runs to show a fix. One pause took 1.1 s |
 | `frozen_client_exceeds_lease` | 0 of 11 | 5 of 5 beside another script, 0 of 3 alone | It first looked fixed, but the two versions are equal on idle cores, at 206 to 232 ms |
+
+## The run before 0.3.0
+
+A model ran the 175 remaining scripts on the fixed code, at a load average of mostly 80 to 160 on 32 cores. None shows a new loss of data or a new wrong answer.
+
+| Scripts | Result |
+|---|---|
+| 156 | Pass unchanged |
+| 6 | Pass after an adaptation. Three give a replacement the old name, one passes `--discard-commits`, one accepts the timeout above, and one skips the new fields of a benchmark's result |
+| 2 | Passed when repeated. `export_exceeds_command_memory` needed 345 s instead of the 300 that a script gets. `simultaneous_expiry_stall` counted 1,365 elections in two of four runs, which were not traced |
+| 7 | Fail as above, or show known issues: `csv_cell_rules`, `small_guard_faults`, the three documented limits, `large_reads_delay_checkouts` and `mass_expiry_blocks_scan` |
+| 1 | **`restart_exceeds_container_memory` fails in two of six runs.** The restart peaks at 457 to 532 MiB in a container of 512, against 499 to 506 in four runs of 0.2.0. That is within the documented 512 MiB above the memory limit |
+| 3 | Need idle cores, and failed with 0.2.0 too: `failover_sheds_requests`, `sale_start_sheds_requests` and `urgent_checkpoint_delays_checkouts` |
