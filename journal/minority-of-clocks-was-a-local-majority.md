@@ -9,12 +9,18 @@ A new process accepted its clock as soon as one peer had the same.
 ## Fix
 
 - A worker whose clock any sample excludes pings all servers, in each keepalive interval.
-- A step needs most servers of the cluster. A silent one counts against it for 2 s, and is then ignored, so that dead servers block no correction.
-- A new process takes a peer's agreed time even if that peer's host has the same clock as its own. If no peer has one, it waits for most servers, for up to a failure timeout.
+- A step needs most servers of the cluster. A silent one counts against it.
+- A new process takes a peer's agreed time even if that peer's host has the same clock as its own. If no peer has one, it waits for most servers, for up to 2 s.
 
-**Failed attempt.** After that timeout, the first version ignored the servers whose only pong was slow, and the seeded test found a majority of fast clocks among the rest. Such servers now count as unknown.
+**Failed attempts.** The first version ignored, after its timeout, the servers whose only pong was slow, and the seeded test found a majority of fast clocks among the rest. Such servers now count as unknown.
+The second ignored silent servers after 2 s of a step, and after 200 ms of a start. A model tester of clocks cut two fast servers off for 6 s, or restarted them 50 ms from the others, and commit times led by the whole error.
 
-**Tests.** `two_fast_clocks_among_five_are_no_majority_while_a_server_restarts`, `two_fast_clocks_among_five_are_no_majority_when_all_servers_start` and `minority_of_wrong_clocks_is_never_followed` fail without the fix.
+**Tests.** The three scenarios `two_fast_clocks_among_five_are_no_majority_*` and `minority_of_wrong_clocks_is_never_followed` fail without the fix.
 
-**Cost.** While a clock is wrong, each worker that has seen it sends two pings a second to every server. When all of four or more servers start together, they serve one round trip later, or up to about a second
-if clocks disagree or most servers are still down. If the wrong clocks are most of those that run, the cluster follows them.
+**Cost.** While a clock is wrong, each worker that has seen it sends two pings a second to every server. When all of four or more servers start together, they serve one round trip later, or up to 2.5 s
+if clocks disagree or most servers are still down. While half of the servers are down, the others follow no step of their clocks, and `status` reports that.
+
+## Open: a minority that runs alone
+
+If all servers have stopped, and only two with equally fast clocks run for over 2 s, the cluster follows them (`two_fast_clocks_that_run_alone_after_a_restart_of_all_are_not_followed`, an expected failure).
+No rule avoids that and lets the survivors of a disaster serve. Two such servers see the same messages, disks and clocks if their clocks are right, the outage was longer, and the other three are destroyed.

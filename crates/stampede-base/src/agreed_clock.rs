@@ -299,12 +299,9 @@ impl AgreedClock {
             (self.step_time, self.needs_samples) = (Some(now), true);
             return old;
         };
-        // An older sample may show an error that its peer has corrected since. Servers that are down must not block
-        // a correction, so they count only until the samples of the others expire.
+        // An older sample may show an error that its peer has corrected since, and a silent server may be cut off.
         let samples = self.samples.iter().filter(|sample| sample.sent_at >= step_time);
-        let is_waiting = now - step_time < get_sample_lifetime(settings);
-        let pending_count = self.samples.len() - samples.clone().count()
-            + if is_waiting { missing_count } else { 0 };
+        let pending_count = self.samples.len() - samples.clone().count() + missing_count;
         let confirmed = compute_median(samples, pending_count, host_us, old, settings);
         if !is_far(confirmed.0, old_us, settings) {
             return old;
@@ -341,19 +338,23 @@ impl AgreedClock {
                 .all(|sample| sample.get_range(0).permits_offset(host_us, settings));
         let samples =
             self.samples.iter().filter(|sample| is_undisputed || !sample.is_preliminary(settings));
-        let is_waiting = wait < settings.failure_timeout;
-        let unknown_count = self.samples.len() - samples.clone().count()
-            + if is_waiting { missing_count } else { 0 };
-        let [host_median, lower_median] = [host_us, i64::MIN].map(|anchor_us| {
-            let offsets = list_offsets(samples.clone(), host_us, anchor_us);
-            OffsetRange::compute_median(
-                offsets.chain(repeat_n(OffsetRange::UNBOUNDED, unknown_count)),
-            )
+        let preliminary_count = self.samples.len() - samples.clone().count();
+        let [cluster_median, median] = [missing_count, 0].map(|silent_count| {
+            let [host_median, lower_median] = [host_us, i64::MIN].map(|anchor_us| {
+                let unknown = repeat_n(OffsetRange::UNBOUNDED, preliminary_count + silent_count);
+                OffsetRange::compute_median(
+                    list_offsets(samples.clone(), host_us, anchor_us).chain(unknown),
+                )
+            });
+            if is_far(host_median.min_us, host_us, settings) { lower_median } else { host_median }
         });
-        let is_confirmed = !is_far(host_median.min_us, host_us, settings);
-        let median = if is_confirmed { host_median } else { lower_median };
-        let is_bounded = unknown_count <= samples.count();
-        if is_bounded && !(is_waiting && is_far(median.min_us, median.max_us, settings)) {
+        let is_exact = !is_far(cluster_median.min_us, cluster_median.max_us, settings);
+        let is_earliest = !is_far(cluster_median.min_us, median.min_us, settings);
+        // The survivors of a disaster must serve, so servers that stay silent do not count.
+        let is_decided = is_exact
+            || is_earliest && wait >= settings.failure_timeout
+            || wait >= get_sample_lifetime(settings);
+        if is_decided && preliminary_count <= samples.count() {
             // Commit timestamps never fall, so the earlier of two times is the one that can be corrected.
             return Some((median.min_us, OffsetRange::UNBOUNDED));
         }

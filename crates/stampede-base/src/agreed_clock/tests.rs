@@ -248,12 +248,25 @@ fn contradicted_host_follows_the_drift_of_its_only_peer() {
 }
 
 #[test]
-fn step_waits_for_servers_that_are_down_only_until_samples_expire() {
+fn isolated_minority_follows_no_step() {
     let mut fixture =
-        Fixture { host_error_ms: HOUR_MS, extra_server_count: 6, ..Fixture::with_agreement() };
-    for expected_ms in [0, 0, HOUR_MS] {
-        fixture.receive_pongs(&[(1, HOUR_MS), (2, HOUR_MS)]);
-        assert_eq!(fixture.measure_error_ms(), expected_ms);
-        fixture.advance_time(Duration::from_millis(1100));
+        Fixture { host_error_ms: HOUR_MS, extra_server_count: 2, ..Fixture::with_agreement() };
+    for _ in 0..20 {
+        fixture.receive_pongs(&[(1, HOUR_MS)]);
+        assert_eq!(fixture.measure_error_ms(), 0);
+        fixture.advance_time(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn first_agreement_awaits_most_servers_for_the_lifetime_of_a_sample() {
+    for pongs in [&[(1, HOUR_MS)][..], &[(1, HOUR_MS), (2, 0)]] {
+        let mut fixture =
+            Fixture { host_error_ms: HOUR_MS, extra_server_count: 2, ..Fixture::default() };
+        for has_agreement in [false, false, false, false, true] {
+            fixture.receive_pongs(pongs);
+            assert_eq!(fixture.clock.has_agreement(), has_agreement, "pongs={pongs:?}");
+            fixture.advance_time(Settings::default().keepalive_interval);
+        }
     }
 }

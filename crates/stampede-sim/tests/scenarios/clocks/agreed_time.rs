@@ -9,7 +9,7 @@ use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::Execute;
 use stampede_protocol::{Consistency, Transaction};
 use stampede_sim::operator::Recovery;
-use stampede_sim::{DiskDamage, Options, Simulation};
+use stampede_sim::{Direction, DiskDamage, Options, Simulation};
 
 use super::SECOND;
 use crate::outcomes::owners::send_execute;
@@ -271,16 +271,55 @@ fn two_fast_clocks_among_five_are_no_majority_while_a_server_restarts() {
     }
 }
 
-#[test]
-fn two_fast_clocks_among_five_are_no_majority_when_all_servers_start() {
+/// Restarts five servers. Two have fast clocks, and start `interval` before the others.
+fn start_fast_clocks_first(interval: Duration) {
     let servers = Vec::from_iter((1..=5).map(ServerId));
     for fast_servers in servers.windows(2) {
         let mut simulation = create_cluster(Options::new(13, 5));
         servers.iter().for_each(|&server| simulation.kill_server(server));
-        fast_servers.iter().for_each(|&server| simulation.step_wall_clock(server, HOUR_US));
-        servers.iter().for_each(|&server| simulation.start_server(server));
+        for &server in fast_servers {
+            simulation.step_wall_clock(server, HOUR_US);
+            simulation.start_server(server);
+        }
+        simulation.run_for(interval);
+        for &server in servers.iter().filter(|server| !fast_servers.contains(server)) {
+            simulation.start_server(server);
+        }
         simulation.run_for(3 * SECOND);
-        assert_eq!(measure_commit_error_us(&mut simulation), 0, "servers {fast_servers:?}");
+        let error_us = measure_commit_error_us(&mut simulation);
+        assert_eq!(error_us, 0, "commit times follow the servers {fast_servers:?}");
         simulation.assert_commit_clock_lead(Duration::ZERO);
     }
+}
+
+#[test]
+fn two_fast_clocks_among_five_are_no_majority_when_all_servers_start() {
+    [Duration::ZERO, SECOND].into_iter().for_each(start_fast_clocks_first);
+}
+
+#[test]
+#[should_panic(expected = "commit times follow the servers")]
+fn two_fast_clocks_that_run_alone_after_a_restart_of_all_are_not_followed() {
+    start_fast_clocks_first(10 * SECOND);
+}
+
+#[test]
+fn two_fast_clocks_among_five_are_no_majority_while_they_are_cut_off() {
+    let (mut simulation, servers) =
+        (create_cluster(Options::new(14, 5)), [1, 2, 3, 4, 5].map(ServerId));
+    let members = simulation.get_members(HOME);
+    let (fast_servers, others): (Vec<_>, Vec<_>) =
+        servers.into_iter().partition(|server| members[1..].contains(server));
+    fast_servers.iter().for_each(|&server| simulation.step_wall_clock(server, HOUR_US));
+    simulation.run_for(2 * SECOND);
+    for &server in &fast_servers {
+        for &other in &others {
+            simulation.block_links(server, other, Direction::Both);
+        }
+    }
+    simulation.run_for(10 * SECOND);
+    simulation.heal_network();
+    simulation.wait_until_healthy();
+    assert_eq!(measure_commit_error_us(&mut simulation), 0);
+    simulation.assert_commit_clock_lead(Duration::ZERO);
 }
