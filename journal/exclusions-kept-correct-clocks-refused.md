@@ -31,6 +31,9 @@ The worker remembers what it has measured, not who objected: the range that the 
 - Otherwise the old range keeps its width, and moves into the new one. So a slower link widens nothing, and drift does not shrink the range past the correct time.
 - The narrowest sample within the range narrows it further, if that peer uses its own clock. A contradicted host thereby also follows the drift of its only peer. Before, a tie left it on its monotonic clock, without a bound.
 
+At first any peer without a correction could narrow the range. A model tester of clocks had an idle worker on a second fast host break a tie that way. The peer must now have compared its clock,
+and be nearer to the old median than to the host while the majority permits that median (`nearest_peer_does_not_break_a_tie`).
+
 **Tests.** Tests of single cases had missed each regression, so `agreed_clock::cluster_tests` runs the clocks of 3 to 9 servers with random links, drift, steps, deaths and restarts.
 All three of its tests fail with the exclusions, and so does `contradicted_host_follows_the_drift_of_its_only_peer`. They passed 20,000 seeds each. The nine scripts of the testers pass.
 

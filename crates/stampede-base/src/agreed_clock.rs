@@ -56,9 +56,9 @@ impl Sample {
         Some(self.get_range(self.reading.correction_us?))
     }
 
-    /// Returns whether the peer uses the clock of its host.
+    /// Returns whether the peer has compared the clock of its host, and uses it.
     fn is_uncorrected(&self) -> bool {
-        self.reading.correction_us.unwrap_or(0) == 0
+        self.reading.correction_us == Some(0)
     }
 }
 
@@ -386,7 +386,14 @@ fn compute_median<'a>(
         let majority = OffsetRange::compute_median(
             ranges.chain([OffsetRange::from_offset(host_us)]).chain(pending.clone()),
         );
-        narrow_range(old_range, majority, samples.clone(), settings)
+        // One prompt peer decides between offsets that the slower ones all permit, but breaks no tie for the host.
+        let is_old_permitted = majority.permits_offset(old_us, settings);
+        let witnesses = samples.clone().filter(|sample| sample.is_uncorrected());
+        let witnesses = witnesses.map(|sample| sample.get_range(0)).filter(|range| {
+            !is_old_permitted
+                || range.measure_distance_us(old_us) < range.measure_distance_us(host_us)
+        });
+        narrow_range(old_range, majority, witnesses, settings)
     } else {
         OffsetRange::UNBOUNDED
     };
@@ -406,18 +413,16 @@ fn compute_median<'a>(
 }
 
 /// Returns the range of the median that follows `old_range`, which `majority` replaces only if it excludes it.
-fn narrow_range<'a>(
+/// The narrowest of `witnesses` in that range narrows it further.
+fn narrow_range(
     old_range: OffsetRange,
     majority: OffsetRange,
-    samples: impl Iterator<Item = &'a Sample>,
+    witnesses: impl Iterator<Item = OffsetRange>,
     settings: &Settings,
 ) -> OffsetRange {
     let is_kept = majority.permits_range(old_range, settings);
     let range = if is_kept { old_range.move_into(majority) } else { majority };
-    // One prompt peer decides between offsets that the slower ones all permit.
-    samples
-        .filter(|sample| sample.is_uncorrected())
-        .map(|sample| sample.get_range(0))
+    witnesses
         .filter(|&peer_range| range.permits_range(peer_range, settings))
         .min_by_key(|peer_range| peer_range.get_width_us())
         .map_or(range, |peer_range| range.move_into(peer_range).move_into(majority))

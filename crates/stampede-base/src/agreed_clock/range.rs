@@ -39,6 +39,10 @@ impl OffsetRange {
         offset_us.max(self.min_us).min(self.max_us)
     }
 
+    pub fn measure_distance_us(self, offset_us: i64) -> u64 {
+        self.clamp_offset(offset_us).abs_diff(offset_us)
+    }
+
     /// Returns whether `offset_us` is within the tolerance of this range.
     pub fn permits_offset(self, offset_us: i64, settings: &Settings) -> bool {
         !is_far(self.clamp_offset(offset_us), offset_us, settings)

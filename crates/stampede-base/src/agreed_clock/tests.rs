@@ -241,7 +241,7 @@ fn contradicted_host_follows_the_drift_of_its_only_peer() {
         let mut fixture = Fixture { host_error_ms: HOUR_MS, ..Fixture::with_agreement() };
         for index in 0..100 {
             fixture.advance_time(Duration::from_secs(3));
-            fixture.receive_pongs(&[(1, index * drift_ms)]);
+            fixture.receive_late_pong(1, ROUND_TRIP, -index * drift_ms);
             assert!(fixture.measure_error_ms().abs_diff(index * drift_ms) <= 10, "index={index}");
         }
     }
@@ -267,6 +267,25 @@ fn first_agreement_awaits_most_servers_for_the_lifetime_of_a_sample() {
             fixture.receive_pongs(pongs);
             assert_eq!(fixture.clock.has_agreement(), has_agreement, "pongs={pongs:?}");
             fixture.advance_time(Settings::default().keepalive_interval);
+        }
+    }
+}
+
+#[test]
+fn nearest_peer_does_not_break_a_tie() {
+    for has_agreement in [false, true] {
+        let mut fixture = Fixture { extra_server_count: 1, ..Fixture::with_agreement() };
+        for error_ms in [0, HOUR_MS, HOUR_MS, HOUR_MS] {
+            fixture.host_error_ms = error_ms;
+            if has_agreement {
+                fixture.receive_late_pong(3, ROUND_TRIP, -error_ms);
+            } else {
+                fixture.receive_pongs(&[(3, error_ms)]);
+            }
+            for server in [1, 2] {
+                fixture.receive_late_pong(server, 10 * ROUND_TRIP, 0);
+            }
+            assert_eq!(fixture.measure_error_ms(), 0, "has_agreement={has_agreement}");
         }
     }
 }
