@@ -257,20 +257,21 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [capture-gave-up-on-a-restarting-copy](capture-gave-up-on-a-restarting-copy.md), [capture-kept-old-credentials](capture-kept-old-credentials.md),
   [clock-step-and-backup-retention](clock-step-and-backup-retention.md), [closed-peers-stayed-in-a-list](closed-peers-stayed-in-a-list.md),
   [cluster-change-closed-a-key](cluster-change-closed-a-key.md), [commit-time-preceded-its-cut](commit-time-preceded-its-cut.md),
-  [csv-import-kept-an-expiry-time](csv-import-kept-an-expiry-time.md), [cutover-behind-a-slow-link](cutover-behind-a-slow-link.md),
-  [cuts-at-misleading-timestamps](cuts-at-misleading-timestamps.md), [damage-at-a-start-raised-no-alert](damage-at-a-start-raised-no-alert.md),
-  [damage-that-looks-like-a-torn-write](damage-that-looks-like-a-torn-write.md), [dashboard-after-revocation-and-fence](dashboard-after-revocation-and-fence.md),
-  [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md), [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md),
-  [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md), [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md),
-  [draining-queue-caused-elections](draining-queue-caused-elections.md), [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md),
-  [edits-postponed-a-revocation](edits-postponed-a-revocation.md), [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md),
-  [exclusions-kept-correct-clocks-refused](exclusions-kept-correct-clocks-refused.md), [exhausted-inodes](exhausted-inodes.md),
-  [expired-key-reported-as-cancelled](expired-key-reported-as-cancelled.md), [explicit-type-hid-an-ambiguous-number](explicit-type-hid-an-ambiguous-number.md),
-  [export-mixed-two-instants](export-mixed-two-instants.md), [export-of-an-own-expiry-update](export-of-an-own-expiry-update.md),
-  [exported-lifetime-above-the-limit](exported-lifetime-above-the-limit.md), [failed-link-prevented-cuts](failed-link-prevented-cuts.md),
-  [failed-vote-returned-an-earlier-row](failed-vote-returned-an-earlier-row.md), [false-failure-after-a-choice](false-failure-after-a-choice.md),
-  [fast-monotonic-clock-expired-holds](fast-monotonic-clock-expired-holds.md), [feed-index-of-a-whole-backlog](feed-index-of-a-whole-backlog.md),
-  [feed-read-acknowledged-its-pipe](feed-read-acknowledged-its-pipe.md), [feed-undid-its-backlog-in-one-turn](feed-undid-its-backlog-in-one-turn.md),
+  [copy-of-a-running-backup-was-refused](copy-of-a-running-backup-was-refused.md), [csv-import-kept-an-expiry-time](csv-import-kept-an-expiry-time.md),
+  [cutover-behind-a-slow-link](cutover-behind-a-slow-link.md), [cuts-at-misleading-timestamps](cuts-at-misleading-timestamps.md),
+  [damage-at-a-start-raised-no-alert](damage-at-a-start-raised-no-alert.md), [damage-that-looks-like-a-torn-write](damage-that-looks-like-a-torn-write.md),
+  [dashboard-after-revocation-and-fence](dashboard-after-revocation-and-fence.md), [declared-http-body-took-the-budget](declared-http-body-took-the-budget.md),
+  [default-retention-passed-for-a-stated-one](default-retention-passed-for-a-stated-one.md), [delayed-keys-filled-the-gateway](delayed-keys-filled-the-gateway.md),
+  [derived-key-passed-for-a-generated-one](derived-key-passed-for-a-generated-one.md), [draining-queue-caused-elections](draining-queue-caused-elections.md),
+  [duplicates-outvoted-the-correct-copy](duplicates-outvoted-the-correct-copy.md), [edits-postponed-a-revocation](edits-postponed-a-revocation.md),
+  [empty-on-expire-was-dropped](empty-on-expire-was-dropped.md), [exclusions-kept-correct-clocks-refused](exclusions-kept-correct-clocks-refused.md),
+  [exhausted-inodes](exhausted-inodes.md), [expired-key-reported-as-cancelled](expired-key-reported-as-cancelled.md),
+  [explicit-type-hid-an-ambiguous-number](explicit-type-hid-an-ambiguous-number.md), [export-mixed-two-instants](export-mixed-two-instants.md),
+  [export-of-an-own-expiry-update](export-of-an-own-expiry-update.md), [exported-lifetime-above-the-limit](exported-lifetime-above-the-limit.md),
+  [failed-link-prevented-cuts](failed-link-prevented-cuts.md), [failed-vote-returned-an-earlier-row](failed-vote-returned-an-earlier-row.md),
+  [false-failure-after-a-choice](false-failure-after-a-choice.md), [fast-monotonic-clock-expired-holds](fast-monotonic-clock-expired-holds.md),
+  [feed-index-of-a-whole-backlog](feed-index-of-a-whole-backlog.md), [feed-read-acknowledged-its-pipe](feed-read-acknowledged-its-pipe.md),
+  [feed-undid-its-backlog-in-one-turn](feed-undid-its-backlog-in-one-turn.md),
   [final-checkpoint-missed-a-moving-partition](final-checkpoint-missed-a-moving-partition.md),
   [floors-depended-on-the-end-of-a-command](floors-depended-on-the-end-of-a-command.md), [forced-unfence-hid-lost-commits](forced-unfence-hid-lost-commits.md),
   [foreign-receipt-after-many-drops](foreign-receipt-after-many-drops.md), [full-servers-beside-empty-ones](full-servers-beside-empty-ones.md),

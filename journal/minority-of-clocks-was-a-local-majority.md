@@ -17,7 +17,8 @@ The second ignored silent servers after 2 s of a step, and after 200 ms of a sta
 
 **Tests.** The three scenarios `two_fast_clocks_among_five_are_no_majority_*` and `minority_of_wrong_clocks_is_never_followed` fail without the fix.
 
-**Cost.** While a clock is wrong, each worker that has seen it sends two pings a second to every server. When all of four or more servers start together, they serve one round trip later, or up to 2.5 s
+**Cost.** While a clock is wrong, each worker that has seen it sends two pings a second to every server. On 30 idle servers, a tester counted 15,300 TCP segments a second instead of 4,400.
+Two clocks that are each 8 ms off in opposite directions cause that too. When all of four or more servers start together, they serve one round trip later, or up to 2.5 s
 if clocks disagree or most servers are still down. While half of the servers are down, the others follow no step of their clocks, and `status` reports that.
 
 ## Open: a minority that runs alone

@@ -30,6 +30,7 @@ FIXED_SCRIPTS = [
     "reproductions/reads/feed_catch_up_exceeds_memory_limit.py",
     "reproductions/recovery/as_of_omits_acknowledged.py",
     "reproductions/recovery/second_signal_voids_final_checkpoint.py",
+    "reproductions/standby/restore_of_oversized_row_fails_midway.py",
     "reproductions/standby/rolling_upgrade.py",
     "reproductions/standby/upgrade_turns_aborted_into_expired.py",
     "reproductions/storage/full_disk_fetch_starves_under_writes.py",
