@@ -14,7 +14,9 @@ Each lookup took 5 s, as long as the handshake that contained it, and late answe
 contain lookups too, and some run inside another server's handshake. A lookup now outlasts its attempt, and once lookups take 250 ms the attempts use the last answer. The handshake verifies the server, so an outdated answer costs only an attempt.
 The server rejoined after 5.2 s. The tests are in `host_lookup.rs`.
 
-**Remains.** The first request of a client that connects lazily, as Python's does, still spends its timeout on the first lookup.
+**Remains.** The first request of a client that connects lazily, as Python's does, still spends its timeout on the first lookup. No earlier answer exists, and the lookup takes the whole 5 s.
+A timeout that starts after the lookup would no longer bound a call, and a lookup in the constructor would block an event loop. Only a resolver that asks all nameservers at once would help,
+and it would bypass the system's name service configuration. The request is not sent, and its retry commits.
 
 ## A rollout within one lifetime of a DNS cache
 
@@ -22,4 +24,5 @@ All servers got new IP addresses while the client's cache kept the old ones. Pro
 Instead each server adds the IP addresses of its peers' connections to its routing table, which a busy client fetches after each change of a route. Failed attempts alternate between the name and that address, because behind NAT only the name works.
 Test: `client_follows_servers_whose_names_still_resolve_to_their_former_addresses`.
 
-**Remains.** A client that is idle for the whole rollout waits for its cache.
+**Remains.** A client that is idle for the whole rollout waits for its cache. No server listens at any address that it has, and servers cannot connect to a client, so it can learn nothing afterwards.
+Every idle client would have to poll the routing table during the rollout, which would keep its connections open for ever, and still miss a rollout between two polls.

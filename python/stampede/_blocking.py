@@ -125,7 +125,7 @@ class Client(BaseClient):
         """Iterate over the rows of `table` for which all `conditions` hold, in no particular order.
 
         Each row that exists throughout the scan is returned once. The scan takes no locks and is no
-        snapshot. It keeps `concurrency` requests in flight.
+        snapshot. It keeps up to `concurrency` requests in flight.
         """
         check = Transaction().check(table, b"", conditions=conditions)
         scan = self._client.scan_table(check._operations, concurrency, max_rows_per_s)

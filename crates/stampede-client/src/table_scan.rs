@@ -121,7 +121,7 @@ pub struct TablePage {
 /// The load that a [`TableScan`] puts on the cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct ScanPace {
-    /// The number of requests in flight.
+    /// The most requests in flight. A scan starts with one, and adds more while its pages arrive quickly.
     pub concurrency: NonZeroU16,
     /// The highest average rate of returned rows.
     pub max_rows_per_s: Option<NonZeroU32>,
@@ -133,17 +133,28 @@ impl Default for ScanPace {
     }
 }
 
+/// The result of a request for the next page of `segment`.
+#[derive(Debug)]
+struct SegmentResponse {
+    segment: Segment,
+    page: Result<TablePage, Error>,
+    latency: Duration,
+}
+
 /// A parallel scan of a whole table. Dropping it ends the scan.
 #[derive(Debug)]
 pub struct TableScan {
     client: Client,
     query: TableQuery,
-    requests: FuturesUnordered<oneshot::Receiver<(Segment, Result<TablePage, Error>)>>,
+    requests: FuturesUnordered<oneshot::Receiver<SegmentResponse>>,
+    /// The current limit on `requests`, from 1 to `max_concurrency`.
+    concurrency: usize,
+    max_concurrency: usize,
     max_rows_per_s: Option<NonZeroU32>,
     next_page_time: Instant,
     failure: Option<Error>,
-    /// The segments that start as others end.
-    queued_segments: Vec<Segment>,
+    /// The unfinished segments without a request, and their cursors. The last one is requested first.
+    queued_segments: Vec<(Segment, Option<Vec<u8>>)>,
     /// The segments that ended with a retryable error, or `None` if such an error ends the scan.
     skipped_count: Option<u16>,
 }
@@ -158,21 +169,26 @@ impl TableScan {
         while self.failure.is_none()
             && let Some(result) = self.requests.next().await
         {
-            match result.map_err(create_transport_error)? {
-                (segment, Ok(TablePage { rows, cursor })) => {
-                    match cursor {
-                        Some(_) => self.request_page(segment, cursor),
-                        None => self.start_queued_segment(),
+            let SegmentResponse { segment, page, latency } =
+                result.map_err(create_transport_error)?;
+            match page {
+                Ok(TablePage { rows, cursor }) => {
+                    if cursor.is_some() {
+                        self.queued_segments.push((segment, cursor));
                     }
+                    self.adapt_concurrency(latency);
+                    self.request_queued_pages();
                     if !rows.is_empty() {
                         self.delay_next_page(rows.len());
                         return Ok(Some(rows));
                     }
                 }
-                (_, Err(error)) => match &mut self.skipped_count {
+                Err(error) => match &mut self.skipped_count {
                     Some(count) if error.code.is_retryable() => {
                         *count += 1;
-                        self.start_queued_segment();
+                        // Otherwise each unavailable partition would add its timeout to the scan.
+                        self.concurrency = self.max_concurrency;
+                        self.request_queued_pages();
                     }
                     _ => self.failure = Some(error),
                 },
@@ -186,9 +202,21 @@ impl TableScan {
         self.skipped_count.unwrap_or(0)
     }
 
-    fn start_queued_segment(&mut self) {
-        if let Some(segment) = self.queued_segments.pop() {
-            self.request_page(segment, None);
+    /// Keeps the `latency` of pages well below the timeout of an attempt. On a slow link, concurrent pages
+    /// delay each other, and an attempt that times out is transferred twice.
+    fn adapt_concurrency(&mut self, latency: Duration) {
+        let settings = self.client.get_settings();
+        let max_latency = PAGE_DURATION + settings.timeout.min(settings.partition_timeout) / 4;
+        let concurrency =
+            if latency <= max_latency { self.concurrency + 1 } else { self.concurrency / 2 };
+        self.concurrency = concurrency.clamp(1, self.max_concurrency);
+    }
+
+    fn request_queued_pages(&mut self) {
+        while self.requests.len() < self.concurrency
+            && let Some((segment, cursor)) = self.queued_segments.pop()
+        {
+            self.request_page(segment, cursor);
         }
     }
 
@@ -197,11 +225,13 @@ impl TableScan {
         let (mut sender, receiver) = oneshot::channel();
         self.requests.push(receiver);
         self.client.get_runtime().spawn_task(Box::pin(async move {
+            let start_time = client.get_runtime().read_clock();
             tokio::select! {
                 biased;
                 () = sender.closed() => {}
                 page = client.read_segment_page(&query, segment, cursor.as_deref(), 1) => {
-                    drop(sender.send((segment, page)));
+                    let latency = client.get_runtime().measure_elapsed(start_time);
+                    drop(sender.send(SegmentResponse { segment, page, latency }));
                 }
             }
         }));
@@ -250,13 +280,15 @@ impl Client {
             client: self.clone(),
             query,
             requests: FuturesUnordered::new(),
+            concurrency: 1,
+            max_concurrency: pace.concurrency.get().into(),
             max_rows_per_s: pace.max_rows_per_s,
             next_page_time: self.get_runtime().read_clock(),
             failure: None,
-            queued_segments: segments,
+            queued_segments: segments.into_iter().map(|segment| (segment, None)).collect(),
             skipped_count: None,
         };
-        (0..pace.concurrency.get()).for_each(|_| scan.start_queued_segment());
+        scan.request_queued_pages();
         scan
     }
 

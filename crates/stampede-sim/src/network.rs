@@ -20,8 +20,6 @@ use crate::message::{Message, Node, Verdict, split_batches};
 use crate::scheduler::{Event, Scheduler};
 use crate::wall_clock::WallClock;
 
-/// A larger write arrives in several packets, so receivers see incomplete frames.
-const MAX_PACKET_BYTES: usize = 32 << 10;
 /// An interface pays the cost of this many packets at once, as a thread that is descheduled would.
 const PACKET_BURST_COUNT: u32 = 24;
 /// The longest wait for a retransmission after a link heals.
@@ -42,6 +40,8 @@ pub struct NetworkOptions {
     pub bytes_per_second: u64,
     /// The mean time for which each packet occupies the interface of its sender, and of its receiver.
     pub packet_cost: Duration,
+    /// A larger write arrives in several packets, so receivers see incomplete frames.
+    pub max_packet_bytes: usize,
 }
 
 impl Default for NetworkOptions {
@@ -53,6 +53,7 @@ impl Default for NetworkOptions {
             spike_latency: Duration::ZERO,
             bytes_per_second: 1 << 30,
             packet_cost: Duration::ZERO,
+            max_packet_bytes: 32 << 10,
         }
     }
 }
@@ -233,8 +234,8 @@ impl Network {
     }
 
     fn send_bytes(&mut self, socket: Socket, bytes: Vec<u8>, scheduler: &mut Scheduler) {
-        if bytes.len() > MAX_PACKET_BYTES {
-            for chunk in bytes.chunks(MAX_PACKET_BYTES) {
+        if bytes.len() > self.options.max_packet_bytes {
+            for chunk in bytes.chunks(self.options.max_packet_bytes) {
                 self.send_packet(socket, Packet::Data(chunk.to_vec()), scheduler);
             }
         } else if !bytes.is_empty() {

@@ -135,7 +135,7 @@ impl Options {
                 spike_probability: choose_value(rng, [0.0, 0.001, 0.01]),
                 spike_latency: Duration::from_millis(choose_value(rng, [5, 30])),
                 bytes_per_second: choose_value(rng, [4 << 20, 1 << 30]),
-                packet_cost: Duration::ZERO,
+                ..NetworkOptions::default()
             },
             ..Self::new(seed, server_count)
         };

@@ -664,11 +664,14 @@ impl Router {
             return "the server is unreachable, or the system partition has no primary".to_owned();
         };
         let replicas: Vec<_> = route.replicas.iter().map(|server| server.0).collect();
+        let primary = self.primaries[partition.to_index()];
         // Only a replica that answers is evidence of a lost quorum.
         let summary = if responsive_links.is_empty() {
             format!("this client reaches none of servers {replicas:?}")
         } else if is_at_connection_limit {
             format!("some of servers {replicas:?} accept no further connection")
+        } else if primary.is_some_and(|link| self.links.has_partial_frame(link)) {
+            "a response of its primary is incomplete, so that link may be slow".to_owned()
         } else {
             format!(
                 "it needs two current copies among servers {replicas:?}; if those are running, see \

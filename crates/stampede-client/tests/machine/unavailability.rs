@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_client::{Error, ErrorCode};
+use stampede_client::{Error, ErrorCode, TransactionOptions};
 
 use crate::harness::{Harness, create_write};
 
@@ -44,4 +44,18 @@ fn connection_limit_gives_no_advice_to_recover() {
         let error = execute_failing_write(&mut harness);
         assert_eq!(error.message.contains("stampede recover"), expects_advice, "{error}");
     }
+}
+
+#[test]
+fn incomplete_response_of_the_primary_gives_no_advice_to_recover() {
+    let mut harness = create_connected_harness();
+    let options =
+        TransactionOptions { timeout: Some(Duration::from_millis(200)), ..Default::default() };
+    harness.machine.execute(&create_write(), &options, ());
+    let request = harness.take_request();
+    harness.silent_servers.insert(request.server);
+    harness.machine.handle_frames(request.connection, &[0]).unwrap();
+    let error = harness.take_outcome().unwrap_err().error;
+    assert!(error.message.contains("is incomplete"), "{error}");
+    assert!(!error.message.contains("stampede recover"), "{error}");
 }

@@ -1,6 +1,8 @@
 //! The calls that every language's client shares: resends, interactive attempts, table scans and feeds.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -10,13 +12,16 @@ use stampede_client::{
     Attempt, CallStep, Client, ErrorCode, Failure, FeedDefinition, FunctionError, Row, ScanPace,
     Segment, TableQuery, Transaction, TransactionOptions,
 };
-use stampede_sim::{Node, Options, Simulation, Verdict};
+use stampede_protocol::client::RequestBody;
+use stampede_protocol::transaction::TransactionRequest;
+use stampede_sim::{Body, Node, Options, Simulation, Verdict};
 
 use crate::support::*;
 
 const SHOPPER_COUNT: usize = 6;
 const ORDERS_PER_SHOPPER: usize = 40;
 const ORDER_COUNT: usize = SHOPPER_COUNT * ORDERS_PER_SHOPPER;
+const SCANNED_ROW_COUNT: usize = 2000;
 
 /// Silently stops the packets from all servers to a client, or lets them pass again.
 fn set_responses_blocked(simulation: &mut Simulation, client_index: usize, is_blocked: bool) {
@@ -299,13 +304,46 @@ fn feed_backlog_of_many_partitions_arrives_although_its_responses_outlast_the_ti
     read_backlog_over_slow_links(64, 80_000, Duration::from_millis(100));
 }
 
+/// An expected failure: see docs/known-issues.md. Each packet follows a silence of 1.6 s.
 #[test]
 #[should_panic(expected = "the scan has failed")]
 fn table_scan_finishes_over_slow_links() {
-    let (options, row_count) = (Options { partition_count: 16, ..Options::new(1, 3) }, 2000);
+    assert_scan_finishes(create_table_behind_slow_links(32 << 10));
+}
+
+#[test]
+fn table_scan_finishes_although_its_links_are_suspected_between_packets() {
+    assert_scan_finishes(create_table_behind_slow_links(4 << 10));
+}
+
+#[test]
+fn table_scan_requests_one_page_at_a_time_over_slow_links() {
+    let mut simulation = create_table_behind_slow_links(1500);
+    let request_count = Rc::new(Cell::new(0));
+    let counter = request_count.clone();
+    simulation.set_filter(move |message| {
+        let is_scan = matches!(&message.body, Body::Request(request)
+            if matches!(request.body, RequestBody::Transaction(TransactionRequest::ScanTable(_))));
+        counter.set(counter.get() + usize::from(is_scan));
+        Verdict::Deliver
+    });
+    let call =
+        simulation.start_client_call(1, |client| count_scanned_rows(client, ScanPace::default()));
+    // A page takes about 6 s.
+    for max_request_count in 1..=4 {
+        simulation.run_for(Duration::from_secs(5));
+        assert!((1..=max_request_count).contains(&request_count.get()), "{request_count:?}");
+    }
+    assert!(!call.is_finished());
+}
+
+/// Stores [`SCANNED_ROW_COUNT`] rows, and limits the link from each server to client 1 to 20 kB/s.
+fn create_table_behind_slow_links(max_packet_bytes: usize) -> Simulation {
+    let mut options = Options { partition_count: 16, ..Options::new(1, 3) };
+    options.network.max_packet_bytes = max_packet_bytes;
     let mut simulation = create_cluster(options);
     let row = Row::new().with("note", &*"x".repeat(1000));
-    for index in 0..row_count {
+    for index in 0..SCANNED_ROW_COUNT {
         let mut put = Transaction::new();
         put.put(("carts", &*index.to_string()), &row);
         simulation.execute(0, &put).unwrap();
@@ -313,16 +351,46 @@ fn table_scan_finishes_over_slow_links() {
     for server in simulation.list_servers() {
         simulation.throttle_link(server, Node::Client(1), 20_000);
     }
-    let call = simulation.start_client_call(1, move |client| async move {
-        let mut scan = client.scan_table(TableQuery::new("carts", &[])?, ScanPace::default());
-        let mut scanned_count = 0;
-        while let Some(rows) = scan.read_rows().await? {
-            scanned_count += rows.len();
-        }
-        Ok::<_, stampede_client::Error>(scanned_count)
-    });
+    simulation
+}
+
+fn assert_scan_finishes(mut simulation: Simulation) {
+    let call =
+        simulation.start_client_call(1, |client| count_scanned_rows(client, ScanPace::default()));
     assert!(simulation.run_until(Duration::from_secs(120), |_| call.is_finished()));
-    assert_eq!(simulation.wait_for_client_call(call), Ok(row_count), "the scan has failed");
+    assert_eq!(simulation.wait_for_client_call(call), Ok(SCANNED_ROW_COUNT), "the scan has failed");
+}
+
+#[test]
+fn table_scan_reaches_its_concurrency_on_a_fast_link() {
+    let mut options = Options { partition_count: 64, ..Options::new(1, 3) };
+    options.network.latency = Duration::from_millis(20);
+    let mut simulation = create_cluster(options);
+    let row = Row::new().with("note", &*"x".repeat(50_000));
+    for index in 0..300 {
+        let mut put = Transaction::new();
+        put.put(("carts", &*index.to_string()), &row);
+        simulation.execute(0, &put).unwrap();
+    }
+    let [serial_duration, parallel_duration] = [1, 8].map(|concurrency: u16| {
+        let pace = ScanPace { concurrency: concurrency.try_into().unwrap(), max_rows_per_s: None };
+        let start_time = simulation.get_time();
+        let call = simulation.start_client_call(1, move |client| count_scanned_rows(client, pace));
+        assert_eq!(simulation.wait_for_client_call(call), Ok(300));
+        simulation.get_time() - start_time
+    });
+    assert!(4 * parallel_duration < serial_duration, "{parallel_duration:?}, {serial_duration:?}");
+}
+
+async fn count_scanned_rows(
+    client: Client,
+    pace: ScanPace,
+) -> Result<usize, stampede_client::Error> {
+    let (mut scan, mut row_count) = (client.scan_table(TableQuery::new("carts", &[])?, pace), 0);
+    while let Some(rows) = scan.read_rows().await? {
+        row_count += rows.len();
+    }
+    Ok(row_count)
 }
 
 fn read_backlog_over_slow_links(key_count: usize, bytes_per_s: u64, timeout: Duration) {

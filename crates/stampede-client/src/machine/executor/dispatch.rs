@@ -331,11 +331,14 @@ impl<C> Executor<C> {
                     true
                 }
                 _ => {
+                    // A slow link is suspected between two packets, and a resend would double the transfer.
+                    let is_downloading =
+                        request.session.is_download && self.router.links.has_partial_frame(link);
                     self.router.links.is_suspected(link)
                         && self.router.is_replaced(
                             partition,
                             link,
-                            request.can_change_path(self.now),
+                            request.can_change_path(self.now) && !is_downloading,
                             self.now,
                         )
                 }

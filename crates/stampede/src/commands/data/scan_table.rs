@@ -20,7 +20,7 @@ pub struct Arguments {
     /// Only the rows that satisfy this condition, such as '{"field": "status", "eq": "shipped"}'; may be repeated
     #[arg(long = "if", value_name = "JSON")]
     conditions: Vec<String>,
-    /// The number of requests in flight
+    /// The most requests in flight
     #[arg(long, value_name = "COUNT", default_value_t = ScanPace::default().concurrency)]
     concurrency: NonZeroU16,
     /// Read at most this many rows a second [default: no limit]
