@@ -395,11 +395,22 @@ def test_write_commits_if_the_parent_of_its_context_delegates_to_a_descendant(
     assert client.get(table, "cart") == {}
 
 
+HIDDEN_REPLACEMENT_FAILURE = pytest.mark.xfail(
+    reason="The client takes the replacement for a parent whose cancellation is pending",
+    raises=AssertionError,
+    strict=True,
+)
+
+
 @pytest.mark.parametrize("language", ["go"])
+@pytest.mark.parametrize(
+    "context",
+    ["reassigned", pytest.param("reassigned_to_valueless", marks=HIDDEN_REPLACEMENT_FAILURE)],
+)
 def test_write_commits_if_the_parent_of_its_context_delegates_to_a_cancelled_context(
-    run_scenario, client, table
+    run_scenario, client, table, context
 ):
-    run_scenario("write_with_context", "reassigned")
+    run_scenario("write_with_context", context)
     assert client.get(table, "cart") == {}
 
 

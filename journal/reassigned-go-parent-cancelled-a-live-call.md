@@ -12,6 +12,6 @@ and then asks the call's own context. This also replaces the special case for a 
 In Go 1.19, `Err` itself waits. With Go 1.26, a test of the chain alone missed 297 of 300 cancellations without `waitForChildren`, and none with it. Real gin was not run.
 
 **Remains.** If the replacement has ended and hides its owner from `Value`, the chain takes it for a parent whose cancellation is still on its way, and cancels the call. The two cases look the same,
-and ignoring the error would let a cancelled write overwrite a later one. A test of the chain alone showed this. The call reports its failure, so no write is lost.
+and ignoring the error would let a cancelled write overwrite a later one. The case `reassigned_to_valueless` is an expected failure. The call reports its failure, so no write is lost.
 
 **Cost.** The wait relies on the package's mutex, which is not documented. A write beside a cancellation waits for that cancellation to finish.

@@ -403,9 +403,13 @@ func writeWithContext() {
 	reassigned, cancelReassigned := context.WithCancel(reassignedRequest)
 	defer cancelReassigned()
 	reassignedRequest.Context = parent
+	if argument == "reassigned_to_valueless" {
+		reassignedRequest.Context = valuelessContext{parent}
+	}
 
 	callContext := map[string]context.Context{
 		"reassigned":                 reassigned,
+		"reassigned_to_valueless":    reassigned,
 		"cycle":                      inner,
 		"cycle_with_cancelled_child": outer,
 		"valueless":                  valuelessContext{child},
