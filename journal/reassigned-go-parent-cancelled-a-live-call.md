@@ -13,5 +13,6 @@ In Go 1.19, `Err` itself waits. With Go 1.26, a test of the chain alone missed 2
 
 **Remains.** If the replacement has ended and hides its owner from `Value`, the chain takes it for a parent whose cancellation is still on its way, and cancels the call. The two cases look the same,
 and ignoring the error would let a cancelled write overwrite a later one. The case `reassigned_to_valueless` is an expected failure. The call reports its failure, so no write is lost.
+A parent whose field is cleared before the call makes that call panic. From reading, the context's own `cancel` calls that parent too.
 
 **Cost.** The wait relies on the package's mutex, which is not documented. A write beside a cancellation waits for that cancellation to finish.
