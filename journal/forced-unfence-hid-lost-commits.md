@@ -20,7 +20,7 @@ While the source still holds that claim, `promote` and `switchover` name the unf
 
 **Cost.** The command takes a few seconds. Its continuous backup and its other standbys copy all partitions again. A repetition of a completed command opens the partitions once more.
 
-**Remains.** Versions are ordered as after a restore of the fenced source (R38). They can be below those of a successor's own successor.
+**Remains.** Versions are ordered as after a restore of the fenced source (R38). They can be below those of a successor's own successor, or of [a reopened successor](#a-reopened-successor).
 
 ## A late fence lowered the versions
 
@@ -119,3 +119,14 @@ A steeper F needs more lost entries, but each factor divides the years until ver
 Clocks that precede the copy itself look like correct clocks after commit times that were ahead, which the table there rejects.
 
 `successor_of_a_reopened_source_reuses_no_version_although_the_clocks_are_behind` is expected to fail.
+
+## A reopened successor
+
+**Found by** a model tester of recoveries. After a switchover from A to B and a forced unfence of B, a forced unfence of A continued 2^43 below B. This stays open, because no choice of indexes prevents it:
+
+1. A successor of B must reuse none of B's versions with any clocks, so it starts 2^43 above B's version clock.
+2. B's forced unfence must exceed such a successor, of which it may know nothing. So it starts there too.
+3. A's forced unfence has the same input whether B has done that or not, and for a chain of successors of any length. No finite skip exceeds them all.
+4. A skip that covers a fixed length puts A above a later restore of its own backup, which is the bug of [the repetition](#a-repetition-lifted-the-source-above-its-backups). If that restore skips as far, so has B.
+
+The manual and the help of `--force` state the limit. `forced_unfence_continues_above_a_reopened_successor` is expected to fail.

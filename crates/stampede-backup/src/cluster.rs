@@ -235,6 +235,15 @@ pub(crate) async fn skip_lost_generations(
         fetch_client_generation(client, Target::AnyServer).await?;
     let generation = (source_generation.skip_lost_generations(client.get_runtime().draw_random()))
         .max(ClientGeneration(own_generation.saturating_add(UNCERTAIN_GENERATION_COUNT)));
+    advance_primary_generations(client, generation).await?;
+    Ok(generation)
+}
+
+/// Raises the client generation of the cluster, and waits until the primary of each partition has learned of it.
+pub(crate) async fn advance_primary_generations(
+    client: &Client,
+    generation: ClientGeneration,
+) -> Result<(), Error> {
     client.advance_client_generation(generation).await?;
     let wait_for_partition = |partition| {
         wait_for_generation(client, Target::Primary(PartitionId(partition)), generation)
@@ -242,8 +251,7 @@ pub(crate) async fn skip_lost_generations(
     stream::iter(0..client.get_partition_count().await?)
         .map(Ok)
         .try_for_each_concurrent(REQUEST_CONCURRENCY, wait_for_partition)
-        .await?;
-    Ok(generation)
+        .await
 }
 
 /// Follows the opening of `partitions` by a restore, a promotion or a lossy recovery. Afterward, new ids and keys

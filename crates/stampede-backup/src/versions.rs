@@ -79,6 +79,13 @@ pub(crate) fn choose_recovery_index(
     known_index.saturating_add(rng.random_range(TRUSTED_SKIPPED_COUNT))
 }
 
+/// Returns the version clock offset for a lossy recovery from a copy with `own_offset`. If `max_offset`, the highest
+/// of all partitions, includes a further skip, the copy precedes a restore or a forced unfence of the cluster.
+pub(crate) fn choose_clock_offset(own_offset: Option<u64>, max_offset: Option<u64>) -> Option<u64> {
+    let min_offset = own_offset.unwrap_or_default().saturating_add(RESTORE_SKIPPED_COUNT / 2);
+    max_offset.filter(|&offset| offset >= min_offset).or(own_offset)
+}
+
 /// Returns the time from `unix_time` until the version clock allows a lossy recovery. It is at most a few
 /// seconds, and zero unless a restore or a recovery was that recent.
 pub(crate) fn compute_lossy_recovery_delay(

@@ -13,6 +13,8 @@ const MIN_FIRST_GENERATION: u32 = 1 << 24;
 const MAX_FIRST_GENERATION: u32 = 1 << 28;
 /// A skip takes one to four of this many parts of the remaining generations, so they never run out.
 const SKIP_DIVISOR: u32 = 4096;
+/// The generations of 17 hours. The smallest skip of a lossy recovery exceeds about 1,000 of these.
+const UNFENCE_SKIPPED_COUNT: u32 = 1 << 10;
 
 impl ClientGeneration {
     /// Returns the generation at which `cluster` starts.
@@ -30,6 +32,13 @@ impl ClientGeneration {
         Self(self.0 + min_count + random_count as u32)
     }
 
+    /// Returns the generation after a forced unfence. It stays far below that of a successor, and that of a lossy
+    /// recovery from a copy that precedes the unfence.
+    #[must_use]
+    pub fn skip_fenced_generations(self) -> Self {
+        Self(self.0.saturating_add(UNFENCE_SKIPPED_COUNT))
+    }
+
     /// Returns whether generations have been skipped since `earlier`, which is under a year old.
     pub fn has_skipped_since(self, earlier: Self) -> bool {
         self.0.saturating_sub(earlier.0) > (u32::MAX - self.0) / SKIP_DIVISOR / 2
@@ -45,5 +54,14 @@ mod tests {
         let first = ClientGeneration(MAX_FIRST_GENERATION);
         let last = (0..5000).fold(first, ClientGeneration::skip_lost_generations);
         assert!(u32::MAX - last.0 > 100 * 366 * 24 * 60, "{last}");
+    }
+
+    /// No fix is possible. See `journal/recovery-from-before-a-fence.md`.
+    #[test]
+    #[should_panic(expected = "below the lost generation")]
+    fn recovery_from_a_copy_before_a_restore_exceeds_the_lost_generation() {
+        let lost = ClientGeneration(MAX_FIRST_GENERATION).skip_lost_generations(1);
+        let recovered = ClientGeneration(MIN_FIRST_GENERATION).skip_lost_generations(2);
+        assert!(recovered > lost, "the recovery is below the lost generation");
     }
 }

@@ -27,7 +27,10 @@ use crate::cluster::{
     finish_new_lineage, inspect_replica, wait_until,
 };
 use crate::error::create_unavailable_error;
-use crate::versions::{compute_lossy_recovery_delay, fetch_median_time, wait_for_next_era};
+use crate::standby::{StandbyError, restore_lost_fences};
+use crate::versions::{
+    choose_clock_offset, compute_lossy_recovery_delay, fetch_median_time, wait_for_next_era,
+};
 use crate::{BackupError, ReportProgress};
 
 /// The number of partitions that are inspected at once.
@@ -130,10 +133,19 @@ pub async fn plan_recovery(
     let mut servers = ReachableServers::discover_servers(options).await?;
     let partition_count = servers.routing.routes.len();
     let ids = Vec::from_iter((0..partition_count).map(PartitionId::from_index));
-    let mut partitions = Vec::new();
+    let (mut partitions, mut max_clock_offset) = (Vec::new(), None);
     for batch in ids.chunks(INSPECTION_BATCH_SIZE) {
         report("inspecting", batch[0].to_index() as u64, partition_count as u64);
-        partitions.extend(diagnose_partitions(&mut servers, batch).await?);
+        partitions.extend(diagnose_partitions(&mut servers, batch, &mut max_clock_offset).await?);
+    }
+    for plan in partitions.iter_mut().filter(|plan| plan.remedy == Remedy::AcceptDataLoss) {
+        // The system partition has no row versions and no feed positions.
+        if let Some(copy) =
+            plan.continuation.as_mut().filter(|_| plan.partition != PartitionId::SYSTEM)
+        {
+            copy.version_clock_offset =
+                choose_clock_offset(copy.version_clock_offset, max_clock_offset);
+        }
     }
     // A configuration can name a server that every routing table lacks.
     let named = partitions.iter().flat_map(|plan| &plan.unreachable_servers);
@@ -150,12 +162,17 @@ pub async fn plan_recovery(
     })
 }
 
+/// Also raises `max_clock_offset` to the version clock offsets of `partitions`, including those with a primary.
 async fn diagnose_partitions(
     servers: &mut ReachableServers,
     partitions: &[PartitionId],
+    max_clock_offset: &mut Option<u64>,
 ) -> Result<Vec<PartitionPlan>, Error> {
     let is_routed = |route: &Route, server| route.replicas.contains(&server);
     let mut routed = servers.inspect_partitions(partitions, is_routed).await?;
+    let offsets =
+        routed.values().flat_map(BTreeMap::values).map(|status| status.version_clock_offset);
+    *max_clock_offset = offsets.fold(*max_clock_offset, Option::max);
     routed.retain(|&id, replicas| plan_partition(id, replicas, &servers.routing.servers).is_some());
     // The cached route may be older than the newest copy, which can be on any server.
     let all = servers.inspect_partitions(&Vec::from_iter(routed.into_keys()), |_, _| true).await?;
@@ -226,14 +243,14 @@ pub async fn force_recovery(
                 .filter(|plan| plan.continuation.is_some() && plan.partition != PartitionId::SYSTEM)
                 .map(|plan| plan.partition),
         );
-        finish_new_lineage(client, &recovered, source_time).await.ok();
+        finish_lossy_recovery(client, &recovered, source_time).await.ok();
     }
     Ok(outcome)
 }
 
 /// Takes the last steps of each earlier lossy recovery that was interrupted. Every partition must have a primary,
 /// or be about to elect one. Returns the number of partitions that needed them.
-pub async fn finish_recovery(client: &Client) -> Result<usize, BackupError> {
+pub async fn finish_recovery(client: &Client) -> Result<usize, StandbyError> {
     let fetch_cause = |partition| async move {
         let deadline = Instant::now() + ELECTION_TIMEOUT;
         loop {
@@ -254,9 +271,19 @@ pub async fn finish_recovery(client: &Client) -> Result<usize, BackupError> {
     let recovered = causes.into_iter().filter(|&(_, cause)| cause == Some(OpeningCause::Recovery));
     let partitions = Vec::from_iter(recovered.map(|(partition, _)| partition));
     if !partitions.is_empty() {
-        finish_new_lineage(client, &partitions, Duration::ZERO).await?;
+        finish_lossy_recovery(client, &partitions, Duration::ZERO).await?;
     }
     Ok(partitions.len())
+}
+
+/// The fences come first, so a repetition of an interrupted command restores them too.
+async fn finish_lossy_recovery(
+    client: &Client,
+    partitions: &[PartitionId],
+    source_time: Duration,
+) -> Result<(), StandbyError> {
+    restore_lost_fences(client, partitions).await?;
+    Ok(finish_new_lineage(client, partitions, source_time).await?)
 }
 
 /// Moves the reachable servers past every client generation that the lost copies may have seen. The

@@ -59,7 +59,8 @@ pub struct Continuation {
     pub max_lineage: Lineage,
     /// The highest log index that a replica reports.
     pub max_index: LogIndex,
-    /// The highest [`ReplicaStatus::version_clock_offset`].
+    /// The highest [`ReplicaStatus::version_clock_offset`], or that of another partition if every copy
+    /// precedes a restore or a forced unfence.
     #[serde(skip)]
     pub version_clock_offset: Option<u64>,
     /// The highest [`ReplicaStatus::max_timestamp`], as a Unix time.

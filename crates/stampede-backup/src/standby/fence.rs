@@ -7,7 +7,7 @@ use stampede_client::Client;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClusterId, PartitionId};
-use stampede_protocol::standby::{RoleReport, StandbyRequest};
+use stampede_protocol::standby::{Role, RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 
 use super::{ClusterRoles, StandbyError, call_partition, collect_reports, is_promotion_pending};
@@ -52,16 +52,49 @@ pub async fn set_fenced(
 
 /// Needs an answer from every partition only if another one is a standby, or has not completed its promotion.
 async fn has_standby_partition(client: &Client) -> Result<bool, StandbyError> {
-    let inspections = (0..client.get_partition_count().await?).map(|partition| {
-        let inspection = call_partition(client, PartitionId(partition), &StandbyRequest::Inspect);
-        run_with_timeout(client, INSPECTION_TIMEOUT, inspection)
-    });
-    let is_incomplete = |report: RoleReport| is_promotion_pending(&report.role);
-    if !join_all(inspections).await.into_iter().flatten().flatten().any(is_incomplete) {
+    let reports = fetch_available_reports(client).await?;
+    if !reports.iter().any(|report| is_promotion_pending(&report.role)) {
         return Ok(false);
     }
     let roles = ClusterRoles::fetch_roles(client).await?;
     Ok(roles.iterate_roles().any(|role| role.get_standby().is_some()))
+}
+
+/// Returns the reports of the partitions that answer within [`INSPECTION_TIMEOUT`].
+async fn fetch_available_reports(client: &Client) -> Result<Vec<RoleReport>, StandbyError> {
+    let inspections = (0..client.get_partition_count().await?).map(|partition| {
+        let inspection = call_partition(client, PartitionId(partition), &StandbyRequest::Inspect);
+        run_with_timeout(client, INSPECTION_TIMEOUT, inspection)
+    });
+    Ok(join_all(inspections).await.into_iter().flatten().flatten().collect())
+}
+
+/// Follows the lossy recovery of `partitions`, whose surviving copies may precede a fence. If any available
+/// partition has a fence or a claim, they get it too.
+pub(crate) async fn restore_lost_fences(
+    client: &Client,
+    partitions: &[PartitionId],
+) -> Result<(), StandbyError> {
+    if partitions.is_empty() {
+        return Ok(());
+    }
+    let reports = fetch_available_reports(client).await?;
+    if !reports.iter().any(|report| matches!(report.role, Role::Fenced(_))) {
+        return Ok(());
+    }
+    let successor = reports.iter().find_map(|report| report.successor);
+    let fence_partition = |&partition| async move {
+        let report = call_partition(client, partition, &StandbyRequest::Inspect).await?;
+        if report.successor.is_some() || report.role.get_standby().is_some() {
+            return Ok(report);
+        }
+        let report = call_partition(client, partition, &StandbyRequest::SetFenced(true)).await?;
+        if let (Some(successor), &Role::Fenced(timestamp)) = (successor, &report.role) {
+            claim_fence(client, vec![partition], successor, timestamp).await?;
+        }
+        Ok(report)
+    };
+    collect_reports(partitions.iter().map(fence_partition).collect()).await.map(drop)
 }
 
 /// Returns whether the partition of `report` accepts [`StandbyRequest::ClaimFence`].

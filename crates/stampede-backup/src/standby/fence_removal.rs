@@ -13,8 +13,8 @@ use super::fence::{claim_fence, supports_claims};
 use super::source_check::fetch_partition_sources;
 use super::{ClusterRoles, StandbyError, collect_reports, complete_request, set_fenced};
 use crate::cluster::{
-    fetch_client_generation, find_outdated_server, finish_new_lineage, inspect_replica,
-    skip_lost_generations,
+    advance_primary_generations, fetch_client_generation, find_outdated_server, finish_new_lineage,
+    inspect_replica,
 };
 use crate::versions::{DATA_LOSS_INTERVAL, RestoreSource, fetch_median_time};
 
@@ -49,7 +49,8 @@ async fn reopen_partitions(client: &Client, roles: &ClusterRoles) -> Result<(), 
             .await?;
     }
     let generation = fetch_client_generation(client, Target::AnyServer).await?;
-    let client_generation = skip_lost_generations(client, generation).await?;
+    let client_generation = generation.skip_fenced_generations();
+    advance_primary_generations(client, client_generation).await?;
     let fence_time = Duration::from_micros(fence.to_unix_us());
     let unix_time = fetch_median_time(client, fence_time).await?;
     // As after a restore, every later command gets a higher era of feed positions (R38).

@@ -25,6 +25,7 @@ use stampede_protocol::standby::{
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
 
+pub(crate) use self::fence::restore_lost_fences;
 pub use self::fence::set_fenced;
 pub use self::fence_removal::remove_claimed_fence;
 pub use self::follow::follow_source;

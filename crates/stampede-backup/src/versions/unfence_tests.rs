@@ -137,3 +137,58 @@ fn successor_of_a_reopened_source_reuses_no_version_although_the_clocks_are_behi
     let successor = copy.continue_at(START_TIME + Duration::from_secs(60), rng);
     assert!(successor.last_index > last_lost_index, "the successor reuses a version");
 }
+
+/// One partition is recovered from any of its earlier states, while another one has the present version clock.
+#[test]
+fn recovery_from_before_forced_unfences_continues_at_the_clock_of_another_partition() {
+    for seed in 0..200 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut source = State::new();
+        if rng.random() {
+            source = source.continue_at(START_TIME - DATA_LOSS_INTERVAL, rng);
+            source.metadata.source_clusters = vec![ClusterId(2)];
+        }
+        let (mut now, mut other, mut copies) = (START_TIME, source.clone(), vec![source.clone()]);
+        for _ in 0..rng.random_range(1..4) {
+            (source, other) = (source.continue_at(now, rng), other.continue_at(now, rng));
+            let uptime_s = (1 << rng.random_range(0..20)) - 1;
+            source.last_index += rng.random_range(0..=uptime_s * 1_000_000);
+            now += DATA_LOSS_INTERVAL + Duration::from_secs(uptime_s);
+            copies.push(source.clone());
+        }
+        let mut recovered = copies.choose(rng).unwrap().clone();
+        let offset = &mut recovered.metadata.version_clock_offset;
+        let own_offset = Some(*offset).filter(|&offset| offset != 0);
+        *offset =
+            choose_clock_offset(own_offset, Some(other.metadata.version_clock_offset)).unwrap();
+        recovered.recover_at(now, rng);
+        assert!(recovered.last_index >= source.last_index + MIN_DATA_LOSS_INDEX_GAP, "seed {seed}");
+        let successor = copies[0].continue_at(now + DATA_LOSS_INTERVAL, rng);
+        assert!(successor.last_index > recovered.last_index, "seed {seed}");
+    }
+}
+
+/// No fix is possible. See `journal/recovery-from-before-a-fence.md`.
+#[test]
+#[should_panic(expected = "below the lost log")]
+fn recovery_continues_above_a_forced_unfence_that_no_surviving_copy_has() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let mut copy = State::new();
+    let lost = copy.continue_at(START_TIME, rng);
+    copy.recover_at(START_TIME + DATA_LOSS_INTERVAL, rng);
+    assert!(copy.last_index > lost.last_index, "the recovery is below the lost log");
+}
+
+/// No fix is possible. See `journal/forced-unfence-hid-lost-commits.md`.
+#[test]
+#[should_panic(expected = "below the reopened successor")]
+fn forced_unfence_continues_above_a_reopened_successor() {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let source = State::new();
+    let mut successor = source.continue_at(START_TIME, rng);
+    // The successor has another cluster id than its source.
+    successor.metadata.source_clusters = vec![ClusterId(2)];
+    let successor = successor.continue_at(START_TIME + DATA_LOSS_INTERVAL, rng);
+    let source = source.continue_at(START_TIME + 2 * DATA_LOSS_INTERVAL, rng);
+    assert!(source.last_index > successor.last_index, "the source is below the reopened successor");
+}

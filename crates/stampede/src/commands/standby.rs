@@ -46,7 +46,8 @@ enum Action {
     /// It needs neither the source nor the following process, but is refused while the source is known to run
     /// without a fence. A source that does not answer needs --source-stopped. If it is interrupted, repeat it.
     Promote {
-        /// State that a source which does not answer will never serve again. If it does, both clusters accept writes
+        /// State that a source which does not answer will never serve again. If it does, both clusters accept writes. Versions and feed positions
+        /// fall if the successor was itself opened by force, or was the source of a restore or a promotion
         #[arg(long, help_heading = "Source")]
         source_stopped: bool,
         #[command(flatten)]

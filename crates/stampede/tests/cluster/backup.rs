@@ -203,7 +203,7 @@ fn spawn_command(cluster: &TestCluster, arguments: &[&str], input: Stdio) -> Chi
     command.kill_on_drop(true).spawn().unwrap()
 }
 
-async fn increment_and_read_version(client: &Client, key: &str) -> u64 {
+pub async fn increment_and_read_version(client: &Client, key: &str) -> u64 {
     let mut transaction = create_increment(key);
     transaction.get(("counters", key));
     let commit = client.execute(&transaction).await.unwrap();

@@ -1,6 +1,7 @@
 //! `recover`, after failures that leave no quorum.
 
 mod changed_addresses;
+mod lost_fences;
 mod moved_copies;
 mod returned_servers;
 mod superseded_copies;

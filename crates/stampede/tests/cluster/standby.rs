@@ -12,13 +12,13 @@ use crate::harness::{
 
 const KEYS: [&str; 4] = ["a", "b", "c", "d"];
 
-fn spawn_follower(source: &str, standby: &str) -> Child {
+pub fn spawn_follower(source: &str, standby: &str) -> Child {
     let mut command = Command::new(EXECUTABLE);
     command.args(["standby", "--source", source, "--cluster", standby]);
     command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
 }
 
-async fn run_standby_command(cluster: &TestCluster, arguments: &[&str]) -> Value {
+pub async fn run_standby_command(cluster: &TestCluster, arguments: &[&str]) -> Value {
     let output = run_on_cluster(cluster, &[&["standby"], arguments, &["--json"]].concat()).await;
     serde_json::from_str(&output).unwrap()
 }

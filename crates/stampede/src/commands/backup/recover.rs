@@ -240,7 +240,10 @@ fn describe_remedy(remedy: Remedy) -> &'static str {
         Remedy::AcceptDataLoss => {
             "need --accept-data-loss. Acknowledged commits after the listed log index are\n\
              LOST, and a transaction over several partitions may then be applied in part. Entries in\n\
-             doubt are committed, even if a lost server has reported their transactions as aborted."
+             doubt are committed, even if a lost server has reported their transactions as aborted.\n\
+             A fence, a forced unfence or a restore that no surviving copy has is lost too. A former\n\
+             source then serves beside its successor: stop its clients first, and run `stampede standby\n\
+             fence` afterward. Without the unfence or the restore, row versions and feed positions fall."
         }
         Remedy::StartServer => "have a copy, but need a second running server to replicate it to.",
         Remedy::RestoreBackup => {

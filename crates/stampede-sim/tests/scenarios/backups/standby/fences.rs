@@ -251,6 +251,22 @@ fn promotion_of_an_older_standby_continues_above_repeated_forced_unfences() {
 }
 
 #[test]
+fn lossy_recovery_from_an_earlier_copy_skips_the_generations_of_forced_unfences() {
+    let get_generation = |simulation: &Simulation| {
+        let worker = simulation.iterate_workers(simulation.list_servers()[0]).next().unwrap();
+        worker.get_environment().view.client_generation.unwrap()
+    };
+    let mut source = create_cluster(Options::new(1, 3));
+    let old_generation = get_generation(&source);
+    (0..4).for_each(|_| run_forced_unfence(&mut source));
+    let lost_generation = get_generation(&source);
+    for seed in 0..100 {
+        let generation = old_generation.skip_lost_generations(seed);
+        assert!(generation.has_skipped_since(lost_generation), "{generation}, {lost_generation}");
+    }
+}
+
+#[test]
 fn forced_unfence_continues_above_a_standby_that_was_promoted_during_its_new_copy() {
     let mut pair = create_pair_with_feed();
     pair.kill_process();
