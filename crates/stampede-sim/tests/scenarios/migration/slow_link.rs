@@ -147,6 +147,30 @@ fn move_finishes_when_the_write_rate_slightly_exceeds_a_low_bandwidth() {
     }
 }
 
+/// See `journal/move-rolls-back-for-large-rows.md`.
+#[test]
+#[should_panic(expected = "did not take over in time")]
+fn move_finishes_when_writes_of_large_rows_exceed_a_low_bandwidth() {
+    // About two of three seeds roll back.
+    (0..16).for_each(move_under_large_writes);
+}
+
+fn move_under_large_writes(seed: u64) {
+    let mut migration = Migration::new(Options::new(seed, 5));
+    let Migration { simulation, source, target, .. } = &mut migration;
+    simulation.throttle_link(*source, *target, 500_000);
+    let (key, mut put) = (simulation.find_key(PARTITION), Transaction::new());
+    put.put(("writes", &key), &Row::new().with("padding", "x".repeat(100_000)));
+    let (ticket, simulation) = (migration.start(), &mut migration.simulation);
+    let deadline = simulation.get_time() + Duration::from_secs(90);
+    while !simulation.has_reply(ticket) {
+        assert!(simulation.get_time() < deadline, "timed out");
+        simulation.start_transaction(1, &put);
+        simulation.run_for(to_millis(125));
+    }
+    simulation.wait_for_planner(ticket).unwrap();
+}
+
 #[test]
 fn move_to_a_target_with_a_long_round_trip_fails_no_write() {
     for bytes_per_s in [100_000, 500_000, 2_000_000] {
