@@ -67,6 +67,9 @@ pub enum StandbyRequest<'a> {
         /// The highest cut that every partition has staged.
         common_cut: Option<CommitTimestamp>,
     },
+    /// Clears [`Promotion::is_lossless`], and records that the source may still commit. It needs
+    /// [`ClusterVersion::SECOND`].
+    RecordLoss,
 }
 
 /// See [`StandbyRequest::Fragment`].

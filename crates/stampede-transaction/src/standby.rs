@@ -29,6 +29,7 @@ use crate::admission::check_standby_growth;
 use crate::bulk_requests::{check_capacity, hold_value};
 use crate::caller::Caller;
 use crate::context::Context;
+use crate::keys::log_unknown_source_end;
 use crate::opening::{complete_opening, find_incomplete_opening};
 use crate::service::Timer;
 
@@ -143,6 +144,11 @@ fn run_request(
     }
     if matches!(request, StandbyRequest::Complete) {
         complete_opening(context);
+    }
+    if let (StandbyRequest::RecordLoss, Role::Promoted(promotion)) = (&request, &old_record.role)
+        && promotion.is_lossless
+    {
+        log_unknown_source_end(context);
     }
     let mut entry = ImportEntry::new(context.primary.get_next_index());
     if let StandbyRequest::RemoveFence { max_timestamp, opening } = &request
@@ -265,6 +271,7 @@ fn apply_request(
             staging::delete_unused_chunks(state, standby, entry);
         }
         (StandbyRequest::Complete, Role::Promoted(promotion)) => promotion.is_complete = true,
+        (StandbyRequest::RecordLoss, Role::Promoted(promotion)) => promotion.is_lossless = false,
         (StandbyRequest::SetFenced(true), Role::Serving | Role::Promoted(_)) => {
             role = Role::Fenced(context.issue_timestamp());
         }

@@ -9,6 +9,7 @@ use stampede_protocol::id::{ClientGeneration, PartitionId};
 use stampede_protocol::standby::{Opening, Promotion, Role, RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 
+use super::fence::supports_claims;
 use super::{ClusterRoles, StandbyError, call_partition, call_partitions, collect_reports};
 use crate::cluster::{finish_new_lineage, skip_lost_generations};
 use crate::versions::{DATA_LOSS_INTERVAL, RestoreSource, fetch_median_time};
@@ -29,6 +30,7 @@ pub async fn promote_standby(
     }
     roles = call_partitions(client, &StandbyRequest::Freeze).await?;
     let cut = roles.find_last_cut().ok_or(StandbyError::NoCut)?;
+    let is_source_included = fence.is_some_and(|fence| fence <= cut);
     let states = roles.iterate_roles().filter_map(Role::get_standby);
     if let Some(generation) = states.map(|state| state.client_generation).max() {
         let request = StandbyRequest::Settle(cut);
@@ -37,21 +39,21 @@ pub async fn promote_standby(
             skip_lost_generations(client, generation)
         );
         let generation = skipped?;
-        roles = open_partitions(
-            client,
-            settled?,
-            cut,
-            generation,
-            fence.is_some_and(|fence| fence <= cut),
-        )
-        .await?;
+        roles = open_partitions(client, settled?, cut, generation, is_source_included).await?;
     }
     let has_all = |condition: fn(&Promotion) -> bool| {
         (roles.iterate_roles())
             .all(|role| matches!(role, Role::Promoted(promotion) if condition(promotion)))
     };
-    let is_lossless = has_all(|promotion| promotion.is_lossless);
+    let mut is_lossless = has_all(|promotion| promotion.is_lossless);
     if !has_all(|promotion| promotion.is_complete) {
+        // An interrupted switchover may have opened partitions, and its source may have served again since.
+        is_lossless &= is_source_included;
+        let has_lossless_role = (roles.iterate_roles())
+            .any(|role| matches!(role, Role::Promoted(promotion) if promotion.is_lossless));
+        if !is_source_included && has_lossless_role && roles.0.iter().all(supports_claims) {
+            call_partitions(client, &StandbyRequest::RecordLoss).await?;
+        }
         let partitions = Vec::from_iter((0..roles.0.len() as u16).map(PartitionId));
         finish_new_lineage(client, &partitions, Duration::from_micros(cut.to_unix_us())).await?;
     }

@@ -378,12 +378,17 @@ pub(crate) fn record_source(context: &mut Context, caller: Caller) -> Result<(),
         && !caller.client.principal.has_capability(Capability::Admin)
         && read_source_end_ms(context) != UNKNOWN_SOURCE_END_MS;
     if !is_ignored {
-        write_metadata(&mut context.primary, SOURCE_END_GROUP, &UNKNOWN_SOURCE_END_MS);
-        raise_clock_floors(context, 0);
-        context.finish_dated_entry();
+        log_unknown_source_end(context);
     }
     hold_value(context, caller, is_ignored);
     Ok(())
+}
+
+/// Logs that a source may commit until [`retire_source`] (R67).
+pub(crate) fn log_unknown_source_end(context: &mut Context) {
+    write_metadata(&mut context.primary, SOURCE_END_GROUP, &UNKNOWN_SOURCE_END_MS);
+    raise_clock_floors(context, 0);
+    context.finish_dated_entry();
 }
 
 /// Adds to the open entry that no source has committed since `unix_ms`. Returns whether that is new.

@@ -225,7 +225,7 @@ fn print_promotion(promotion: Promotion, is_json: bool) -> anyhow::Result<()> {
     let consequence = if is_lossless {
         "The source is fenced, and no commit is lost."
     } else {
-        "Later commits of the source are lost, and feeds are suspended. Stop or fence the source if it runs."
+        "Any later commits of the source are lost. Stop or fence the source if it runs, and check for suspended feeds."
     };
     print_line(format!(
         "promoted the standby of cluster {source} at the cut {} (commit timestamp {})\n{consequence}",

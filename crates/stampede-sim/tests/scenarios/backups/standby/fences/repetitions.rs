@@ -54,6 +54,7 @@ impl ClusterPair {
         let result = self.switch_over();
         assert!(matches!(result, Err(StandbyError::PromotedEarlier)), "{result:?}");
         let promotion = self.promote_with_check(true).unwrap();
+        assert!(!promotion.is_lossless, "the source has a commit above the cut");
         assert_claimed(change_fence(&mut self.source, false));
         self.standby.restart_client(1, 0);
         assert_eq!(read_balances(&mut self.standby), [1; 2]);
@@ -88,6 +89,17 @@ fn repetition_of_a_switchover_is_refused_after_a_forced_unfence() {
         pair.assert_repetitions_refused();
         pair.assert_promotion_completes();
     }
+}
+
+#[test]
+fn promotion_that_completes_a_switchover_without_its_source_needs_a_retirement() {
+    let mut pair = ClusterPair::new();
+    start_switchover(&mut pair.source, &mut pair.standby);
+    pair.interrupt_command(PROMOTION_STEPS[3], PARTICIPANT);
+    for _ in 0..2 {
+        assert!(!pair.promote_standby().is_lossless);
+    }
+    assert!(run_retirement(&mut pair.standby));
 }
 
 #[test]
