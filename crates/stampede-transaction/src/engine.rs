@@ -193,6 +193,7 @@ impl Engine {
         participant.abandon_work(&mut messenger, locks, service, departure.is_provisional);
         interactive::abandon_work(&mut messenger, locks, service, &departure.route);
         locks.remove_waiter(&mut service.expiry.waiter);
+        service.queued_keys.remove_waiters(locks);
         while !departure.is_provisional && service.pop_completed_decision().is_some() {}
     }
 
@@ -417,6 +418,7 @@ impl Engine {
             | JobKind::CheckAttempt
             | JobKind::ReportCommit
             | JobKind::ResumeRead => coordinator.run_job(&mut context, &mut participant.reads, job),
+            JobKind::CloseKey => keys::close_queued_key(&mut context, job.slot),
             _ => participant.run_job(&mut context, job),
         }
         if let Some(read) = participant.reads.answered.take() {

@@ -33,4 +33,6 @@ pub(crate) enum JobKind {
     CheckIntent,
     /// Tells a home that its intent blocks an older transaction.
     WoundIntent,
+    /// Closes the idempotency key of a status query that an intent has blocked.
+    CloseKey,
 }

@@ -4,6 +4,7 @@ pub mod dated_keys;
 mod deadlines;
 mod delayed_requests;
 mod final_answers;
+mod key_queries;
 mod key_reserve;
 mod key_rows;
 mod lifetimes;

@@ -148,6 +148,18 @@ impl LockManager {
         is_found
     }
 
+    /// Returns whether the oldest waiter for the row and the mode of `access` has the rank of `requester`.
+    pub fn is_first_waiter(&self, access: &Access, requester: &Requester) -> bool {
+        let (group, extent) = requester.locate_access(access);
+        let mut is_found = false;
+        self.table.visit_extent(group, extent, |id| {
+            let queue = self.table[id].queue.as_deref();
+            is_found |=
+                queue.is_some_and(|queue| queue.get_oldest_rank(access.mode) == requester.rank);
+        });
+        is_found
+    }
+
     /// Returns the lowest vote of the intents that may write the row `sort_key` of the group with `hash`.
     #[inline]
     #[allow(dead_code, reason = "the row history will call it")]

@@ -4,6 +4,7 @@
 //! A wall clock can only add refusals, except that it dates a loss for the keys that name no lineage.
 
 mod old_cancellations;
+mod queued_keys;
 mod status;
 
 use stampede_execution::key_lifetime::{
@@ -28,6 +29,7 @@ use stampede_state::PackedKey;
 use stampede_store::Key;
 
 use self::old_cancellations::store_old_answers;
+pub(crate) use self::queued_keys::{QueuedKeys, close_queued_key};
 use self::status::is_cancelled;
 pub(crate) use self::status::{get_partition_horizon, inspect_key, read_key, settle_key};
 use crate::bulk_requests::hold_value;

@@ -21,6 +21,7 @@ use stampede_protocol::{Operation, Row, RowRef, Transaction, ValueRef, quote_byt
 use stampede_state::PartitionState;
 use stampede_store::{Key, Record};
 
+use super::queued_keys::enqueue_key;
 use super::{
     DEFAULT_RETENTION_MS, ScaledDate, get_name, get_unix_ms, is_expired, is_of_other_cluster,
     parse_date, read_old_history, read_source_end_ms, record_generation_skip, require_generation,
@@ -64,19 +65,37 @@ pub(crate) fn settle_key(
             format!("SettleKey takes a key of partition {partition} within the limits of a row");
         return Err(Error::new(ErrorCode::InvalidRequest, message));
     }
-    require_generation(context)?;
-    record_generation_skip(context);
-    let mut get = Transaction::new();
-    get.get((KEY_TABLE, query.key, query.sort_key));
-    // This waits for an intent on the key, and deletes an overdue row.
-    run_operation(context, get.as_bytes())?;
-    let Operation { group, sort_key, .. } = get.iterate().next().expect("it has one operation");
-    let mut status = decide_status(context, query, Key { group, sort_key })?;
+    let mut status = run_query(context, query, true)?;
     if let KeyStatus::Aborted { error, .. } = &mut status {
         caller.client.principal.redact_error(error);
     }
     hold_value(context, caller, status);
     Ok(())
+}
+
+/// Runs the validated `query`. It fails with `conflict` if the key is locked, and then queues it if `can_enqueue`.
+pub(super) fn run_query(
+    context: &mut Context,
+    query: &SettleKey,
+    can_enqueue: bool,
+) -> Result<KeyStatus, Error> {
+    require_generation(context)?;
+    record_generation_skip(context);
+    let mut get = Transaction::new();
+    get.get((KEY_TABLE, query.key, query.sort_key));
+    let Operation { group, sort_key, .. } = get.iterate().next().expect("it has one operation");
+    let key = Key { group, sort_key };
+    // The `get` deletes an overdue row.
+    let result =
+        run_operation(context, get.as_bytes()).and_then(|_| decide_status(context, query, key));
+    // A query without a stated scope cannot cancel an attempt.
+    if can_enqueue
+        && query.is_scope_stated
+        && result.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict)
+    {
+        enqueue_key(context, query, key);
+    }
+    result
 }
 
 /// Runs the validated `get` of a key's row for a principal that may read only some tables.

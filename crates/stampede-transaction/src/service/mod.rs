@@ -29,6 +29,7 @@ use self::reservations::Reservations;
 use self::scheduler::Scheduler;
 use crate::compute_next_tick;
 use crate::concurrency::LockManager;
+use crate::keys::QueuedKeys;
 use crate::log_readers::LogLease;
 use crate::standby::{PartialRequest, RoleChange, read_role};
 
@@ -107,6 +108,7 @@ pub struct PartitionService {
     pub(crate) cut_applied_at: Timestamp,
     pub(crate) role_change: Option<Box<RoleChange>>,
     pub(crate) partial_request: Option<Box<PartialRequest>>,
+    pub(crate) queued_keys: QueuedKeys,
 }
 
 impl PartitionService {
@@ -122,6 +124,7 @@ impl PartitionService {
             passive_role,
             role_change: None,
             partial_request: None,
+            queued_keys: QueuedKeys::default(),
             partition: primary.get_partition(),
             is_awaiting_restore: crate::is_awaiting_restore(primary.get_state()),
             feeds: match passive_role {
