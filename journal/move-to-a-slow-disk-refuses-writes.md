@@ -41,4 +41,4 @@ acknowledgements, so a long path or a slow sync does not count.
 
 **Cost.** None beyond the above. The throttle cannot tell a stall from a slow target at once, so it refuses all writes for up to 1 s of the target's silence.
 
-**Open.** A model tester found that a move now rolls back if the writes exceed the target's bandwidth only slightly: 600 KB/s against 4 Mbit/s, in 5 of 5 runs. It refuses no write. No fix was tried.
+**Open.** A move [still rolls back](move-rolls-back-for-large-rows.md) if one row takes long on the link.
