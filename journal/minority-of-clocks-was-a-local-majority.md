@@ -14,6 +14,7 @@ A new process accepted its clock as soon as one peer had the same.
 
 **Failed attempts.** The first version ignored, after its timeout, the servers whose only pong was slow, and the seeded test found a majority of fast clocks among the rest. Such servers now count as unknown.
 The second ignored silent servers after 2 s of a step, and after 200 ms of a start. A model tester of clocks cut two fast servers off for 6 s, or restarted them 50 ms from the others, and commit times led by the whole error.
+The third also made two of four servers wait for 2 s, which failed `forced_recovery_adds_only_the_outage`. Half of the servers are no minority, and wait only for a failure timeout.
 
 **Tests.** The three scenarios `two_fast_clocks_among_five_are_no_majority_*` and `minority_of_wrong_clocks_is_never_followed` fail without the fix.
 

@@ -339,7 +339,10 @@ impl AgreedClock {
         let samples =
             self.samples.iter().filter(|sample| is_undisputed || !sample.is_preliminary(settings));
         let preliminary_count = self.samples.len() - samples.clone().count();
-        let [cluster_median, median] = [missing_count, 0].map(|silent_count| {
+        // Half of the servers are no minority, because the others could at most tie with them.
+        let tie_count = (self.samples.len() + missing_count) % 2;
+        let silent_counts = [missing_count, missing_count.saturating_sub(tie_count), 0];
+        let [cluster_median, untied_median, median] = silent_counts.map(|silent_count| {
             let [host_median, lower_median] = [host_us, i64::MIN].map(|anchor_us| {
                 let unknown = repeat_n(OffsetRange::UNBOUNDED, preliminary_count + silent_count);
                 OffsetRange::compute_median(
@@ -349,7 +352,7 @@ impl AgreedClock {
             if is_far(host_median.min_us, host_us, settings) { lower_median } else { host_median }
         });
         let is_exact = !is_far(cluster_median.min_us, cluster_median.max_us, settings);
-        let is_earliest = !is_far(cluster_median.min_us, median.min_us, settings);
+        let is_earliest = !is_far(untied_median.min_us, median.min_us, settings);
         // The survivors of a disaster must serve, so servers that stay silent do not count.
         let is_decided = is_exact
             || is_earliest && wait >= settings.failure_timeout
