@@ -8,10 +8,10 @@
 **Cause.** The command returned the flag that the switchover had stored when it opened the partitions.
 
 **Fix.** A command that completes a promotion reports it as lossless only if it has itself seen a fence at or below the cut, which only `switchover` does. `promote` cannot know what a silent source has committed, and with `--force`
-it does not look. It sends `RecordLoss` before it completes the promotion. That clears the stored flag, so a later repetition agrees, and records that the source may still commit, like any unplanned promotion (R67).
+it does not look. It sends `RecordLoss` before it completes the promotion. That clears the stored flag, so a later repetition agrees, suspends the feeds, and records that the source may still commit, like any unplanned promotion (R67).
 
 **Tests.** `repetition_of_a_switchover_is_refused_after_a_forced_unfence`, which now checks the flag, and `promotion_that_completes_a_switchover_without_its_source_needs_a_retirement`. Both failed before.
+The first fix left the feeds of opened partitions running (`promotion_that_completes_a_switchover_suspends_every_feed`).
 
 **Cost and limits.** `promote` after an interrupted switchover always reports a possible loss and needs `retire-source`, as it already did after an earlier interruption. A repeated `switchover` stays lossless.
-The feeds of partitions that the switchover had opened are not suspended, because only a new barrier suspends a feed. They deliver every change of the promoted cluster, but nothing tells a consumer that
-it may have seen later changes of the source. A standby at cluster version 1 cannot store the correction: the command that completes the promotion reports the loss, but a further repetition prints the stored flag.
+A standby at cluster version 1 cannot store the correction: the command that completes the promotion reports the loss, but a further repetition prints the stored flag, and the opened feeds keep running.

@@ -51,6 +51,14 @@ impl FeedSlot {
         self.table_filter = queues.fold(0, |filter, queue| filter | hash_table(&queue.table));
     }
 
+    /// Suspends every feed, in the open entry.
+    pub fn suspend_feeds(&mut self, primary: &mut PrimaryHandle) {
+        for cursor in self.feeds.iter_mut().flat_map(|feeds| &mut feeds.cursors) {
+            cursor.is_suspended = true;
+            cursor.log_state(primary);
+        }
+    }
+
     /// Returns whether the partition has a feed.
     #[inline]
     pub fn is_some(&self) -> bool {

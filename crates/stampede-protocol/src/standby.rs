@@ -67,7 +67,7 @@ pub enum StandbyRequest<'a> {
         /// The highest cut that every partition has staged.
         common_cut: Option<CommitTimestamp>,
     },
-    /// Clears [`Promotion::is_lossless`], and records that the source may still commit. It needs
+    /// Clears [`Promotion::is_lossless`], suspends the feeds, and records that the source may still commit. It needs
     /// [`ClusterVersion::SECOND`].
     RecordLoss,
 }

@@ -148,6 +148,7 @@ fn run_request(
     if let (StandbyRequest::RecordLoss, Role::Promoted(promotion)) = (&request, &old_record.role)
         && promotion.is_lossless
     {
+        context.service.feeds.suspend_feeds(&mut context.primary);
         log_unknown_source_end(context);
     }
     let mut entry = ImportEntry::new(context.primary.get_next_index());

@@ -103,6 +103,23 @@ fn promotion_that_completes_a_switchover_without_its_source_needs_a_retirement()
 }
 
 #[test]
+fn promotion_that_completes_a_switchover_suspends_every_feed() {
+    for (index, step) in PROMOTION_STEPS.into_iter().enumerate() {
+        let mut pair = create_pair_with_feed();
+        start_switchover(&mut pair.source, &mut pair.standby);
+        pair.interrupt_command(step, PARTICIPANT);
+        pair.promote_standby();
+        // The next primary must read the suspension from the log.
+        pair.standby.kill_server(pair.standby.find_primary(HOME).unwrap());
+        pair.standby.run_for(to_millis(1000));
+        for partition in pair.standby.list_partitions() {
+            let is_suspended = is_feed_suspended(&mut pair.standby, partition, FEED_NAME);
+            assert!(is_suspended, "step {index}, partition {partition}");
+        }
+    }
+}
+
+#[test]
 fn repeated_promotion_is_refused_after_another_standby_has_claimed_the_source() {
     let mut pair = ClusterPair::new();
     pair.kill_process();
