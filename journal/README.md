@@ -290,12 +290,12 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
   [lossless-switchover-expired-uuid-keys](lossless-switchover-expired-uuid-keys.md), [lossy-recovery-repeated-changes](lossy-recovery-repeated-changes.md),
   [medium-error-prevented-a-start](medium-error-prevented-a-start.md), [minority-of-clocks-was-a-local-majority](minority-of-clocks-was-a-local-majority.md),
-  [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md), [move-to-a-slow-disk-refuses-writes](move-to-a-slow-disk-refuses-writes.md),
-  [moving-primaries-prevented-cuts](moving-primaries-prevented-cuts.md), [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md),
-  [no-state-copy-joined-a-move](no-state-copy-joined-a-move.md), [node-dropped-options-and-fields](node-dropped-options-and-fields.md),
-  [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md), [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md),
-  [on-expire-added-to-a-skipped-row](on-expire-added-to-a-skipped-row.md), [oversized-row-broke-backups](oversized-row-broke-backups.md),
-  [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md),
+  [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md), [move-rolls-back-for-large-rows](move-rolls-back-for-large-rows.md),
+  [move-to-a-slow-disk-refuses-writes](move-to-a-slow-disk-refuses-writes.md), [moving-primaries-prevented-cuts](moving-primaries-prevented-cuts.md),
+  [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md), [no-state-copy-joined-a-move](no-state-copy-joined-a-move.md),
+  [node-dropped-options-and-fields](node-dropped-options-and-fields.md), [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md),
+  [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md), [on-expire-added-to-a-skipped-row](on-expire-added-to-a-skipped-row.md),
+  [oversized-row-broke-backups](oversized-row-broke-backups.md), [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md),
   [parent-context-ended-before-its-child](parent-context-ended-before-its-child.md), [partial-fence-shown-as-fenced](partial-fence-shown-as-fenced.md),
   [past-clock-step-hid-a-lead](past-clock-step-hid-a-lead.md), [piped-import-refused-new-uuids](piped-import-refused-new-uuids.md),
   [placeholder-error-lacked-its-label](placeholder-error-lacked-its-label.md),
@@ -306,7 +306,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [reader-starved-writes-with-old-priorities](reader-starved-writes-with-old-priorities.md), [reads-locked-healthy-rows](reads-locked-healthy-rows.md),
   [ready-beside-a-failed-disk-or-link](ready-beside-a-failed-disk-or-link.md),
   [reassigned-go-parent-cancelled-a-live-call](reassigned-go-parent-cancelled-a-live-call.md), [recover-skipped-its-confirmation](recover-skipped-its-confirmation.md),
-  [recovered-standby-never-followed](recovered-standby-never-followed.md), [rejected-token-closed-a-key](rejected-token-closed-a-key.md),
+  [recovered-standby-never-followed](recovered-standby-never-followed.md), [recovery-from-before-a-fence](recovery-from-before-a-fence.md),
+  [rejected-token-closed-a-key](rejected-token-closed-a-key.md), [repeated-promotion-claimed-no-loss](repeated-promotion-claimed-no-loss.md),
   [repeated-promotion-skipped-the-source](repeated-promotion-skipped-the-source.md), [replaced-source-passed-for-current](replaced-source-passed-for-current.md),
   [replay-exceeded-the-memory-limit](replay-exceeded-the-memory-limit.md), [rerun-of-an-intent-differed](rerun-of-an-intent-differed.md),
   [resend-after-its-deadline-was-aborted](resend-after-its-deadline-was-aborted.md),
@@ -319,6 +320,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [small-data-had-a-large-log](small-data-had-a-large-log.md), [sort-key-type-changed-the-digest](sort-key-type-changed-the-digest.md),
   [spread-left-workers-idle](spread-left-workers-idle.md), [stalled-forwarded-clients-held-memory](stalled-forwarded-clients-held-memory.md),
   [startup-probe-hid-a-recovered-cluster](startup-probe-hid-a-recovered-cluster.md),
+  [status-query-did-not-cancel-a-queued-attempt](status-query-did-not-cancel-a-queued-attempt.md),
   [stopping-proxy-deleted-its-successors-socket](stopping-proxy-deleted-its-successors-socket.md),
   [stored-error-overflowed-the-stack](stored-error-overflowed-the-stack.md), [stray-quotes-merged-records](stray-quotes-merged-records.md),
   [subtotal-of-one-row-had-no-warning](subtotal-of-one-row-had-no-warning.md), [switchover-to-a-promoted-standby](switchover-to-a-promoted-standby.md),
