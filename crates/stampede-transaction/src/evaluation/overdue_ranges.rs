@@ -48,7 +48,6 @@ pub(super) fn record_overdue_ranges(context: &mut Context, key: Key, requester: 
             // R14: a locked row has not expired.
             if context.locks.is_row_free(&deletion, requester) {
                 ranges.borrow_mut().insert_range(key.group, &first, &last);
-                context.service.expiry.skipped_ms = clock_ms;
                 has_new_range = true;
             }
         }

@@ -85,26 +85,23 @@ pub(super) fn create_updates(key: Key, on_expire: &[u8]) -> Transaction {
     updates
 }
 
-/// Deletes each unlocked row of `updates` that a scan may have reported as absent while the row with these
-/// updates, which expires at `expiry_ms`, still existed. The updates then create it again.
-///
-/// The skipped ranges cannot decide this: they can be forgotten, and a table scan records none.
+/// Deletes each row of `updates` that a scan has skipped, or that is unlocked and has expired before `expiry_ms`,
+/// the expiry time of the row with these updates. The updates then create it again.
 pub(super) fn delete_expired_targets(
     context: &mut Context,
     updates: &Transaction,
     expiry_ms: u64,
     requester: &Requester,
 ) {
-    let skipped_ms = context.service.expiry.skipped_ms;
     for update in iterate_keys(updates.as_bytes()) {
         let key = Key { group: update.group, sort_key: update.sort_key };
         let rows = context.primary.get_state().get_store(Space::Rows);
         let deletion = Access::new(key, rows.hash_group(key.group), Mode::Write);
         if let Some(record) = rows.get_with_hash(key, deletion.hash)
-            && StoredRow::decode_expiry(record.value)
-                .is_some_and(|target_ms| target_ms < expiry_ms || target_ms <= skipped_ms)
+            && let Some(target_ms) = StoredRow::decode_expiry(record.value)
             && !StoredRow::has_on_expire(record.value)
-            && (context.locks.is_row_free(&deletion, requester) || is_skipped_row(context, key))
+            && (is_skipped_row(context, key)
+                || target_ms < expiry_ms && context.locks.is_row_free(&deletion, requester))
         {
             context.policies.budget.charge_work(WORK_BYTES_PER_DELETION + record.value.len());
             expire_without_updates(context, key);

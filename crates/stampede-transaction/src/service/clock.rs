@@ -15,8 +15,6 @@ pub(crate) struct Expiry {
     origin: Timestamp,
     origin_ms: u64,
     pub logged_ms: u64,
-    /// No scan of this primary or an earlier one has skipped a row with a later expiry time.
-    pub skipped_ms: u64,
     /// The sample of the packed keys that the next sweep visits.
     pub key_sample_index: usize,
     /// The key of the expiry index at which the next sweep of rows starts. It is empty at the start of a pass
@@ -35,7 +33,6 @@ impl Expiry {
             origin: now,
             origin_ms: primary.start_clock(logged_ms, now),
             logged_ms,
-            skipped_ms: logged_ms,
             key_sample_index: 0,
             row_cursor: Vec::new(),
             pass_start_ms: 0,

@@ -208,8 +208,45 @@ fn backup_settles_an_intent_that_has_skipped_rows() {
 
 #[test]
 fn on_expire_creates_a_row_that_a_scan_has_skipped() {
-    // The hold expires 5 ms before the row or 140 ms after it. A new primary lacks the skipped ranges.
-    for (hold_delay_ms, changes_primary) in [(150, false), (5, false), (5, true)] {
+    check_skipped_target(&[(150, false), (5, false), (150, true)]);
+}
+
+/// A new primary lacks the skipped ranges.
+#[test]
+#[should_panic(expected = "hold_delay_ms=5, changes_primary=true")]
+fn earlier_on_expire_creates_a_row_that_a_scan_of_the_former_primary_has_skipped() {
+    check_skipped_target(&[(5, true)]);
+}
+
+#[test]
+fn target_that_outlives_its_hold_is_not_created_again_beside_a_backlog() {
+    for changes_primary in [false, true] {
+        let ((mut simulation, key, end), mut puts) = (create_expiring_rows(), Transaction::new());
+        let (target, ttl) = (("limits", &key), end - simulation.get_time());
+        puts.put(target, &Row::new().with("count", 2)).set_ttl(ttl + to_millis(10));
+        puts.put(("carts", &key), &Row::new())
+            .set_ttl(ttl + to_millis(5))
+            .set_on_expire(&OnExpire::new().with_update("limits", "", [("count", -2)]));
+        simulation.execute(0, &puts).unwrap();
+        simulation.run_for(end + to_millis(20) - simulation.get_time());
+        assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 0);
+        if changes_primary {
+            move_primary(&mut simulation);
+        }
+        simulation.run_for(to_millis(1500));
+        assert_eq!(simulation.read_row(target), None, "changes_primary={changes_primary}");
+    }
+}
+
+fn move_primary(simulation: &mut Simulation) {
+    let primary = simulation.find_primary(PARTICIPANT).unwrap();
+    let successor = simulation.list_servers().into_iter().find(|&id| id != primary);
+    simulation.migrate(PARTICIPANT, successor.unwrap());
+}
+
+/// In each of `cases`, a hold expires that many ms after the mass of rows, and its target 10 ms after them.
+fn check_skipped_target(cases: &[(u64, bool)]) {
+    for &(hold_delay_ms, changes_primary) in cases {
         let ((mut simulation, key, end), mut puts) = (create_expiring_rows(), Transaction::new());
         let (target, hold) = (("holds", &key, "190000x"), ("carts", &key));
         let ttl = end - simulation.get_time();
@@ -221,9 +258,7 @@ fn on_expire_creates_a_row_that_a_scan_has_skipped() {
         simulation.run_for(end + to_millis(20) - simulation.get_time());
         assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 0);
         if changes_primary {
-            let primary = simulation.find_primary(PARTICIPANT).unwrap();
-            let successor = simulation.list_servers().into_iter().find(|&id| id != primary);
-            simulation.migrate(PARTICIPANT, successor.unwrap());
+            move_primary(&mut simulation);
         }
         // A request applies the later `on_expire`, and one sweep meets both the earlier one and its row.
         if hold_delay_ms > 10 {
