@@ -89,8 +89,7 @@ The first version instead required that no unapplied entry changes anything. Tha
 **Cost.** One entry of up to 500 bytes for each partition at each restart election, and as many bytes in a notice. It needs cluster version 2. An old group with commits now stops the current one when they meet.
 So does a returning copy with commits that `--trust-disks` has lost to an old disk.
 
-**Remains.** Only the indexes are compared for a group that has had 16 further restart elections, or that began below cluster version 2. An append carries no record,
-so a copy accepts a rival's entries if that log retains one with the index and the epoch of the copy's own. Changes of settings have no timestamp, and so stop nothing in the case above.
+**Remains.** Only the indexes are compared for a group that has had 16 further restart elections, or that began below cluster version 2. Changes of settings have no timestamp, and so stop nothing in the case above.
 
 ## Everything else that a start reads
 
@@ -115,3 +114,22 @@ A cluster resumes about 200 ms later after all of its servers have stopped. A po
 
 A model tester moved a partition to two new servers, and started its three first ones from old disks. The partition stopped, but `recover --accept-data-loss` continued from the old group, listed no conflict, and lost 200 of 200 orders.
 It had recognized two groups only by disjoint configurations. A log of a later epoch that ends at or below another copy's committed index now shows them too. Test: `recovery_keeps_the_longer_log_of_two_groups_that_share_a_server`.
+
+## Two groups on the same servers
+
+**Found by** a model tester of recoveries. Three servers ran twice from one set of disks, and then one of them got back its disk of the first run.
+
+**The recovery never ended.** With both other copies in the second group, the barrier of `recover --accept-data-loss` commits only after an image, so that image ends in the old lineage. Each follower refused it as a rival's,
+silently. A fenced copy fetches only for a primary that has passed R22, so it now skips that comparison.
+
+**The logs merged.** Groups that have held equally many elections have equal epochs, so a follower found its last position in the other log, and appended the rest. The partition served 5 rows of one group and 35 of the other's 40.
+A follower now asks for the primary's restart elections before it accepts the first entry of an epoch, unless its configuration names both processes and the lineage is the same. A difference stops the partition as it does for an image.
+Where the copy may be replaced, as after that recovery, and the logs share a position, the follower deletes it, because the primary would otherwise send no image.
+
+A random epoch for each restart election was rejected without a trial. It would put nearly every group from old disks above a current one that has only failed over, and the higher epoch wins the routing tables.
+
+**Tests.** `former_members::shared_servers`, all of which failed without the fixes.
+
+**Cost.** One round trip and up to 500 bytes for each copy when it first hears a primary after a start or a lossy recovery. An ordinary failover sends nothing. The query needs cluster version 2.
+
+**Remains.** A copy compares only the elections that it knows to be committed. It does not query a primary that its configuration names together with itself.

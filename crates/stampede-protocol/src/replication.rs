@@ -100,6 +100,21 @@ pub enum ReplicationMessage {
     QueryRole(Epoch),
     /// The sender is no longer the primary of this epoch.
     Resigned(Epoch),
+    /// Asks the primary for its restart elections, before the sender accepts its entries (R36). It needs cluster
+    /// version 2.
+    QueryRestartHistory {
+        /// The last and the committed position of the sender's log.
+        positions: [LogPosition; 2],
+    },
+    /// Answers a [`Self::QueryRestartHistory`].
+    RestartHistory {
+        /// The epoch of the primary, and the last index that `history` covers.
+        position: LogPosition,
+        /// The restart elections of the primary's log.
+        history: RestartHistory,
+        /// Whether that log has one of the query's positions, so that the primary would send no image.
+        has_common_position: bool,
+    },
 }
 
 /// A value of the clock that the primary of one epoch runs.

@@ -55,6 +55,8 @@ pub struct LocalCopy {
     pub(crate) vote_sync_time: Timestamp,
     /// The lineage that is confirmed to supersede the last recovery in the log (R22).
     pub(crate) superseding_lineage: Lineage,
+    /// The last epoch with whose primary the copy has compared its restart elections (R36).
+    pub(crate) restart_comparison_epoch: Epoch,
     /// See [`stampede_protocol::recovery::ReplicaStatus::observed_recoveries`]. The epoch of a fence hides them.
     pub(crate) observed_recoveries: BTreeSet<RecoveryId>,
     pub(crate) last_pause: Option<Pause>,
@@ -81,6 +83,7 @@ impl LocalCopy {
             hard_state_batch: 0,
             vote_sync_time: Timestamp::default(),
             superseding_lineage: Lineage::default(),
+            restart_comparison_epoch: Epoch::default(),
             observed_recoveries: BTreeSet::new(),
             last_pause: None,
             receiver: ImageReceiver::default(),

@@ -258,6 +258,19 @@ impl Replica {
                     consensus.observe_epoch(lineage.get_first_epoch(), copy, context);
                 }
             }
+            Message::QueryRestartHistory { positions } => {
+                self.send_restart_history(sender.server, positions, context);
+            }
+            Message::RestartHistory { position, ref history, has_common_position } => {
+                let server = sender.server;
+                self.handle_restart_history(
+                    server,
+                    position,
+                    history,
+                    has_common_position,
+                    context,
+                );
+            }
             Message::TakeOver { .. } => {}
         }
     }
@@ -272,7 +285,9 @@ impl Replica {
     ) -> AppendOutcome {
         let was_following = self.consensus.get_followed_primary() == Some(sender)
             && self.get_epoch() == append.epoch;
-        let is_admitted = was_following || self.admit_epoch(sender.server, append.epoch, context);
+        let is_admitted = was_following
+            || self.admit_epoch(sender.server, append.epoch, context)
+                && self.admit_entries(sender, append.epoch, context);
         let Self { consensus, copy } = self;
         if is_admitted
             && let Some(follower) = consensus.follow_primary(sender, append.epoch, copy, context)

@@ -2,9 +2,12 @@
 //!
 //! Its epoch may be the higher one, so the order of positions does not show that its log lacks them.
 
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, ServerId};
+use stampede_protocol::membership::Member;
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::recovery::{RestartDivergence, RestartHistory};
+use stampede_protocol::replication::ReplicationMessage;
 use stampede_state::{LogRecord, write_image_changes};
 
 use crate::restart_history::read_restart_history;
@@ -22,7 +25,9 @@ impl LocalCopy {
             committed.index == own_configuration_index
                 && (committed.index == self.get_recovery_index() || !self.state.has_user_rows())
         };
-        position >= committed
+        // A fenced copy fetches only for the primary of a recovery, whose image may end before its barrier.
+        self.has_current_lineage()
+            && position >= committed
             && position.epoch.get_lineage() == committed.epoch.get_lineage()
             && !is_revocable()
     }
@@ -39,6 +44,17 @@ impl LocalCopy {
             self.log.get_configurations()[0].0
         };
         configuration_index < min_index
+    }
+
+    /// Returns the first difference between the copy's restart elections and a `history` up to `position`.
+    fn find_restart_divergence(
+        &self,
+        position: LogPosition,
+        history: &RestartHistory,
+        context: &Context<'_>,
+    ) -> Option<RestartDivergence> {
+        let max_index = self.log.get_stable_index().min(position.index);
+        read_restart_history(&self.state, context.get_view()).find_divergence(history, max_index)
     }
 
     /// Returns whether an entry that the state does not reflect has a timestamp, as every transaction does.
@@ -87,10 +103,7 @@ impl Replica {
         context: &Context<'_>,
     ) -> bool {
         let copy = &self.copy;
-        let max_index = copy.log.get_stable_index().min(position.index);
-        match read_restart_history(&copy.state, context.get_view())
-            .find_divergence(history, max_index)
-        {
+        match copy.find_restart_divergence(position, history, context) {
             None => true,
             // Unapplied entries may hold commits that the copy's primary has acknowledged.
             Some(RestartDivergence::Own(election))
@@ -106,6 +119,87 @@ impl Replica {
                 true
             }
             Some(_) => false,
+        }
+    }
+
+    /// Returns whether the entries of `primary` may continue the log. If that is unconfirmed, asks it for its
+    /// restart elections: two groups can have different entries at one position.
+    #[cold]
+    pub(crate) fn admit_entries(
+        &mut self,
+        primary: Member,
+        epoch: Epoch,
+        context: &mut Context<'_>,
+    ) -> bool {
+        let copy = &self.copy;
+        let positions = [copy.log.get_last_position(), copy.log.get_commit_position()];
+        let Some(configuration) = copy.log.get_configuration() else { return true };
+        // A process changes its group only by a restart, so an ordinary failover needs no query.
+        let is_same_group = configuration.has_member(primary)
+            && configuration.has_member(context.turn.member)
+            && positions[0].epoch.get_lineage() == epoch.get_lineage();
+        let is_admitted = is_same_group
+            || epoch < copy.get_epoch()
+            || epoch == copy.restart_comparison_epoch
+            || context.cluster.cluster_version < ClusterVersion::SECOND;
+        if !is_admitted {
+            self.observe_epoch(epoch, context);
+            let query = ReplicationMessage::QueryRestartHistory { positions };
+            context.send_message(primary.server, self.get_partition(), query);
+        }
+        is_admitted
+    }
+
+    /// Answers a [`ReplicationMessage::QueryRestartHistory`] of `server`, if this replica is the primary.
+    pub(crate) fn send_restart_history(
+        &self,
+        server: ServerId,
+        positions: [LogPosition; 2],
+        context: &mut Context<'_>,
+    ) {
+        if self.is_primary() {
+            let LocalCopy { log, state, .. } = &self.copy;
+            let answer = ReplicationMessage::RestartHistory {
+                position: LogPosition { epoch: self.get_epoch(), index: log.get_applied_index() },
+                history: read_restart_history(state, context.get_view()),
+                has_common_position: positions.into_iter().any(|own| log.has_position(own)),
+            };
+            context.send_message(server, self.get_partition(), answer);
+        }
+    }
+
+    /// Compares the copy with the `history` of the primary on `server`, whose log holds every commit of its group.
+    pub(crate) fn handle_restart_history(
+        &mut self,
+        server: ServerId,
+        position: LogPosition,
+        history: &RestartHistory,
+        has_common_position: bool,
+        context: &mut Context<'_>,
+    ) {
+        if position.epoch != self.get_epoch()
+            || position.epoch == self.copy.restart_comparison_epoch
+            || self.is_primary()
+            || !self.has_copy()
+        {
+            return;
+        }
+        self.copy.apply_committed(usize::MAX);
+        // The primary of a recovery may replace a fenced copy (R22).
+        if self.copy.has_current_lineage()
+            && !self.admit_restart_history(position, history, context)
+        {
+            return self.stop_rival_groups(server, context);
+        }
+        let copy = &mut self.copy;
+        copy.restart_comparison_epoch = position.epoch;
+        if has_common_position && copy.find_restart_divergence(position, history, context).is_some()
+        {
+            // The primary sends an image to a tombstone, which still votes by the whole log (R4).
+            copy.report_left_out_copy(position.epoch);
+            copy.cancel_fetch(context);
+            self.consensus.step_down(copy, context);
+            copy.write_tombstone(copy.log.get_last_position(), context);
         }
     }
 

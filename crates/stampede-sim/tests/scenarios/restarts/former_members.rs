@@ -10,6 +10,7 @@ use stampede_sim::{Body, DiskDamage, DiskSnapshot, FAILOVER_LIMIT, Options, Simu
 use crate::support::*;
 
 mod rival_groups;
+mod shared_servers;
 
 /// A cluster of six whose only data partition and system partition have moved from `former_members` to
 /// `members`. The first former member is down, and has missed that.
