@@ -15,6 +15,8 @@ A new process accepted its clock as soon as one peer had the same.
 **Failed attempts.** The first version ignored, after its timeout, the servers whose only pong was slow, and the seeded test found a majority of fast clocks among the rest. Such servers now count as unknown.
 The second ignored silent servers after 2 s of a step, and after 200 ms of a start. A model tester of clocks cut two fast servers off for 6 s, or restarted them 50 ms from the others, and commit times led by the whole error.
 The third also made two of four servers wait for 2 s, which failed `forced_recovery_adds_only_the_outage`. Half of the servers are no minority, and wait only for a failure timeout.
+In the fourth, two survivors of a disaster chose the slower of their clocks, and the dead servers then outvoted its correction, which another tester showed. Until most servers have answered, those that started together
+now ignore the silent ones after 2 s (`survivors_that_have_chosen_a_slow_clock_follow_its_correction`).
 
 **Tests.** The three scenarios `two_fast_clocks_among_five_are_no_majority_*` and `minority_of_wrong_clocks_is_never_followed` fail without the fix.
 

@@ -106,6 +106,8 @@ pub struct AgreedClock {
     /// While the host's clock is contradicted: its offset, and the narrowest range that the samples have given the
     /// median since it has had that offset. The range outlasts them, so a slower link does not restore the host.
     contradiction: Option<(i64, OffsetRange)>,
+    /// Whether this worker has started beside a peer without an agreed time, and most servers have not answered since.
+    is_provisional: bool,
     needs_samples: bool,
     has_requested_samples: bool,
     /// The consecutive samples that have contradicted the host's clock. A stall can cause one.
@@ -202,8 +204,9 @@ impl AgreedClock {
             self.sampled_offset_us = offset_us;
             self.needs_samples |= !self.samples.is_empty();
         }
-        self.needs_samples |= (self.is_disputed || self.contradiction.is_some())
-            && now - self.request_time >= settings.keepalive_interval;
+        self.needs_samples |=
+            (self.is_disputed || self.is_provisional || self.contradiction.is_some())
+                && now - self.request_time >= settings.keepalive_interval;
         if self.needs_samples {
             (self.request_time, self.is_disputed) = (now, false);
         }
@@ -228,6 +231,8 @@ impl AgreedClock {
         self.samples.push(sample);
         self.sample_expiry = now + get_sample_lifetime(settings);
         let missing_count = server_count.saturating_sub(self.samples.len() + 1);
+        self.is_provisional |= !self.has_agreement() && reading.correction_us.is_none();
+        self.is_provisional &= missing_count > self.samples.len();
         let median = match self.agreement {
             Some(old) => Some(self.update_median(old.median_us, missing_count, now, settings)),
             None => self.choose_first_median(missing_count, now, settings),
@@ -301,7 +306,10 @@ impl AgreedClock {
         };
         // An older sample may show an error that its peer has corrected since, and a silent server may be cut off.
         let samples = self.samples.iter().filter(|sample| sample.sent_at >= step_time);
-        let pending_count = self.samples.len() - samples.clone().count() + missing_count;
+        // The survivors of a disaster can correct a time that they have chosen alone.
+        let is_alone = self.is_provisional && now - step_time >= get_sample_lifetime(settings);
+        let pending_count =
+            self.samples.len() - samples.clone().count() + if is_alone { 0 } else { missing_count };
         let confirmed = compute_median(samples, pending_count, host_us, old, settings);
         if !is_far(confirmed.0, old_us, settings) {
             return old;

@@ -3,12 +3,13 @@
 
 use std::time::Duration;
 
+use stampede_backup::recovery::Remedy;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::Execute;
 use stampede_protocol::{Consistency, Transaction};
-use stampede_sim::operator::Recovery;
+use stampede_sim::operator::{Recovery, recover_partition};
 use stampede_sim::{Direction, DiskDamage, Options, Simulation};
 
 use super::SECOND;
@@ -322,4 +323,22 @@ fn two_fast_clocks_among_five_are_no_majority_while_they_are_cut_off() {
     simulation.wait_until_healthy();
     assert_eq!(measure_commit_error_us(&mut simulation), 0);
     simulation.assert_commit_clock_lead(Duration::ZERO);
+}
+
+#[test]
+fn survivors_that_have_chosen_a_slow_clock_follow_its_correction() {
+    for server_count in [4, 5] {
+        let mut simulation = create_cluster(Options::new(15, server_count));
+        let survivors = &simulation.get_members(HOME)[..2];
+        simulation.list_servers().into_iter().for_each(|server| simulation.kill_server(server));
+        simulation.step_wall_clock(survivors[0], -HOUR_US);
+        survivors.iter().for_each(|&server| simulation.start_server(server));
+        simulation.run_for(5 * SECOND);
+        simulation.step_wall_clock(survivors[0], 0);
+        simulation.run_for(5 * SECOND);
+        recover_partition(&mut simulation, HOME, survivors, Remedy::TrustDisks);
+        let start_us = simulation.get_wall_clock_us();
+        let commit = simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
+        assert!(commit.timestamp.to_unix_us() >= start_us, "server_count={server_count}");
+    }
 }
