@@ -43,7 +43,7 @@ also won the median of four clocks when the commit times were correct.
 **Fix.** Two servers must have reached the time within 6 s, and two must not have passed it. The command may share a server's clock, so it confirms only a single server. Otherwise the command fails before it opens
 a partition, and prints each clock. Ignoring the clock would be wrong when it is the only correct one, because a lower floor commits keys twice.
 
-**Tests.** `one_machine_does_not_decide_against_another`, `reproductions/anomalies/one_fast_clock_sets_restore_floor.py` and `one_fast_clock_sets_recovery_floor.py`.
+**Tests.** `one_machine_does_not_decide_against_another`.
 `clock_that_two_servers_have_adopted_counts_once_for_the_floor_of_a_command` now expects the refusal, and then checks the same floor. In `lost_uuid_never_commits_after_a_promotion_with_slow_clocks_...`, the clocks now fall behind after the command has read them.
 
 **Cost.** A restore, promotion, recovery or import waits for an operator to correct the clocks if only two servers answer and they differ by over 6 s, or if most are behind the data's last commit. A correct command used to decide both cases.
@@ -59,3 +59,17 @@ had started the source again in between, both clusters accepted writes. A refuse
 `lost_uuid_never_commits_after_a_promotion_with_slow_clocks_before_the_opening`.
 
 **Cost.** A server of the standby that does not answer delays the command by one more second. Clocks that go wrong during the command still interrupt it.
+
+## Three different clocks confirmed the middle one
+
+**Found by** a model tester of the manual. With clocks at 0, -15 and -30 s, `restore` succeeded, and a UUID key committed twice in 4 of 4 runs.
+
+**Cause.** The servers that had reached the time and those that had not passed it were counted separately. The middle one of three clocks always has two of each.
+
+**Fix.** Two servers must each be within 6 s of the time, as the manual says. `recover`, `import` and the `standby` commands use the same function.
+
+**Test.** Four more cases of `one_machine_does_not_decide_against_another`.
+
+**Cost.** These commands now wait for an operator to correct the clocks if no second server is near the median, even if that is correct.
+
+The same tester saw `status` call a clock "ahead" that was behind, because one warning named all wrong clocks with the largest offset. Each direction now has its own warning (`status_names_the_direction_of_each_wrong_clock`).

@@ -13,7 +13,7 @@ use crate::cluster::{inspect_replica, run_with_timeout};
 const MAX_SERVER_COUNT: usize = 64;
 /// The timeout starts with this number of clocks, which outvote a wrong one.
 const MIN_CLOCK_COUNT: usize = 3;
-/// The number of machines that must have reached a time, and that must not have passed it.
+/// The number of machines whose clocks must be within [`MAX_COMMIT_TIME_LEAD`] of a time.
 const MIN_WITNESS_COUNT: usize = 2;
 /// Exceeds the lead that a client's timestamp, or the ceiling of a crashed server, can give a commit time.
 const MAX_COMMIT_TIME_LEAD: Duration = Duration::from_secs(6);
@@ -53,9 +53,9 @@ fn choose_confirmed_time(times: Vec<Duration>, source_time: Duration) -> Result<
     let server_times = &times[1..];
     let witness_times = if server_times.len() < MIN_WITNESS_COUNT { &times } else { server_times };
     let is_confirmed = |&time: &Duration| {
-        let later_times = witness_times.iter().filter(|&&other| is_plausible_time(other, time));
-        let earlier_times = witness_times.iter().filter(|&&other| is_plausible_time(time, other));
-        later_times.count().min(earlier_times.count()) >= MIN_WITNESS_COUNT.min(witness_times.len())
+        let near_times =
+            witness_times.iter().filter(|other| other.abs_diff(time) <= MAX_COMMIT_TIME_LEAD);
+        near_times.count() >= MIN_WITNESS_COUNT.min(witness_times.len())
     };
     let median = select_median_time(times.clone(), source_time);
     // If this process and one server share a wrong clock, the other servers outvote it.
@@ -116,6 +116,11 @@ mod tests {
             (&[100, 900, 100], 90, None),
             (&[900, 100, 100, 100], 890, None),
             (&[900, 100, 100, 100], 90, Some(100)),
+            // The middle one of three different clocks has no second witness.
+            (&[100, 100, 85, 70], 74, None),
+            (&[100, 100, 900, 1700], 90, None),
+            (&[900, 900, 100, 1700], 0, None),
+            (&[100, 100, 95, 70], 74, Some(100)),
         ] {
             let durations = Vec::from_iter(times.iter().copied().map(Duration::from_secs));
             let time = choose_confirmed_time(durations, Duration::from_secs(source_time));

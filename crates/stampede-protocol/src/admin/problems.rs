@@ -212,19 +212,20 @@ fn check_clocks(
     status: &ClusterStatus,
     clock_errors: &BTreeMap<ServerId, ClockErrors>,
 ) -> impl Iterator<Item = Problem> {
-    let ClockErrors { host_offset_ms, peer_skew_ms, commit_lead_ms } =
+    let ClockErrors { peer_skew_ms, commit_lead_ms, .. } =
         clock_errors.values().copied().fold(ClockErrors::default(), ClockErrors::merge_errors);
-    let wrong_servers = list_servers(status, |server| {
-        clock_errors.get(&server.id).is_some_and(|errors| errors.host_offset_ms != 0)
-    });
-    let offset = wrong_servers.map(|servers| {
-        let direction = if host_offset_ms > 0 { "ahead" } else { "behind" };
-        (
-            format!("a wall clock is {} ms {direction}", host_offset_ms.unsigned_abs()),
+    let [ahead, behind] = [(1, "ahead"), (-1, "behind")].map(|(sign, direction)| {
+        let has_sign = |errors: &ClockErrors| errors.host_offset_ms.signum() == sign;
+        let servers =
+            list_servers(status, |server| clock_errors.get(&server.id).is_some_and(has_sign))?;
+        let wrong_clocks = clock_errors.values().filter(|errors| has_sign(errors));
+        let offset_ms = wrong_clocks.map(|errors| errors.host_offset_ms.unsigned_abs()).max()?;
+        Some((
+            format!("a wall clock is {offset_ms} ms {direction}"),
             format!(
                 "The time of the peers replaces the clock of {servers}. Synchronize the clocks."
             ),
-        )
+        ))
     });
     let skew = (peer_skew_ms > 0).then(|| {
         (
@@ -242,7 +243,7 @@ fn check_clocks(
                 .to_owned(),
         )
     });
-    [offset, skew, lead].into_iter().flatten().map(|(summary, advice)| Problem {
+    [ahead, behind, skew, lead].into_iter().flatten().map(|(summary, advice)| Problem {
         severity: Severity::Warning,
         summary,
         advice,

@@ -66,6 +66,20 @@ fn step_of_one_clock_changes_no_commit_time() {
 }
 
 #[test]
+fn status_names_the_direction_of_each_wrong_clock() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.step_wall_clock(ServerId(2), YEAR_US);
+    simulation.step_wall_clock(ServerId(3), -YEAR_US);
+    simulation.run_for(3 * SECOND);
+    let problems = simulation.fetch_cluster_status().problems;
+    assert_eq!(problems.len(), 2, "{problems:?}");
+    for (problem, (direction, server)) in problems.iter().zip([("ahead", 2), ("behind", 3)]) {
+        assert!(problem.summary.ends_with(direction), "{problem:?}");
+        assert!(problem.advice.contains(&format!("of server {server} (")), "{problem:?}");
+    }
+}
+
+#[test]
 fn server_that_starts_with_a_wrong_clock_changes_no_commit_time() {
     for (server, offset_us) in SERVERS.into_iter().flat_map(|id| [(id, YEAR_US), (id, -YEAR_US)]) {
         let mut simulation = create_cluster(Options::new(2, 3));
