@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stampede_protocol::RowRef;
 use stampede_protocol::idempotency::{
-    DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyDate, MAX_KEY_CLOCK_SKEW, is_failure,
+    DEFAULT_KEY_RETENTION, GeneratedKey, KEY_GRACE_PERIOD, KeyDate, MAX_KEY_CLOCK_SKEW, is_failure,
 };
 use stampede_protocol::operation::split_group;
 use stampede_store::Key;
@@ -61,12 +61,12 @@ impl ScaledDate {
 }
 
 /// Returns the name of the key whose row is `key`.
-#[inline]
-pub fn get_name(key: Key<'_>) -> &[u8] {
-    match key.sort_key {
-        [] => split_group(key.group).map_or(&[], |(_, name)| name),
-        name => name,
-    }
+pub fn get_name(key: Key<'_>) -> Vec<u8> {
+    // The name of a generated key with a scope continues in the partition key.
+    let is_split = GeneratedKey::parse_layout(key.sort_key)
+        .is_some_and(|generated| generated.scope == Some(&[]));
+    let rest = split_group(key.group).filter(|_| is_split || key.sort_key.is_empty());
+    [key.sort_key, rest.map_or(&[], |(_, partition_key)| partition_key)].concat()
 }
 
 /// Returns the date in the name of the key whose row is `key`, if it has one.

@@ -96,7 +96,7 @@ fn check_key_write(context: &mut Context, access: &Access) -> Result<(), Error> 
     }
     let message = format!(
         "an update of idempotency_key {} requires a recorded failure, and must not shorten its lifetime",
-        quote_bytes(get_name(key))
+        quote_bytes(&get_name(key))
     );
     Err(Error::new(ErrorCode::InvalidRequest, message))
 }
@@ -108,7 +108,7 @@ fn check_new_key(context: &mut Context, key: Key) -> Result<(), Error> {
     let message = format!(
         "idempotency_key {} is older than the retained keys or than a restore, import or recovery, or \
          belongs to another cluster; this request was not executed, but an earlier one may have committed",
-        quote_bytes(get_name(key))
+        quote_bytes(&get_name(key))
     );
     Err(Error::new(ErrorCode::Cancelled, message))
 }
@@ -126,7 +126,7 @@ fn is_expired(context: &mut Context, key: Key) -> Result<bool, Error> {
                 let message = format!(
                     "idempotency_key {} was not sent under the scope in its name, which needs a client of \
                      release 0.2 or later; this request was not executed, but an earlier one may have committed",
-                    quote_bytes(get_name(key))
+                    quote_bytes(&get_name(key))
                 );
                 return Err(Error::new(ErrorCode::InvalidRequest, message));
             }
@@ -165,7 +165,7 @@ fn is_of_other_cluster(context: &Context, date: KeyDate) -> bool {
 
 #[cold]
 fn create_future_error(key: Key, date: KeyDate, lead_ms: u64) -> Error {
-    let name = quote_bytes(get_name(key));
+    let name = quote_bytes(&get_name(key));
     if let KeyDate::Generated(_) = date {
         let message = format!(
             "idempotency_key {name} was made after a recovery that this server does not know"

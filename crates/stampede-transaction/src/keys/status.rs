@@ -188,7 +188,7 @@ fn create_omitted_scope_error(key: Key) -> Error {
     let message = format!(
         "key_scope is required, because no request without one has an outcome under idempotency_key {}; \
          repeat the query with the key_scope of the request, or with an empty one if it had none",
-        quote_bytes(get_name(key))
+        quote_bytes(&get_name(key))
     );
     Error::new(ErrorCode::InvalidRequest, message)
 }

@@ -395,7 +395,14 @@ fn assert_scope_is_required(simulation: &mut Simulation, key: &IdempotencyKey) {
         let error = simulation.query_status(2, &query).unwrap_err();
         assert_eq!(error.code, ErrorCode::InvalidRequest);
         assert!(error.message.starts_with("key_scope is required"), "{error}");
+        assert!(error.message.contains(&stampede_protocol::quote_bytes(key.get_name())), "{error}");
     }
+}
+
+#[test]
+fn scope_error_quotes_the_whole_name_of_a_generated_key_with_a_suffix() {
+    let key = IdempotencyKey::new("stk1-00000001-00000001-vun7gk1443ngvvblx003:ann-refund");
+    assert_scope_is_required(&mut create_cluster(Options::new(1, 3)), &key);
 }
 
 #[test]

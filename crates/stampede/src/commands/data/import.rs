@@ -29,7 +29,7 @@ use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use self::deferred_rows::DeferredRows;
-use self::key_expiry::KeyExpiry;
+use self::key_expiry::{ExportDeniedError, KeyExpiry};
 use self::oversized_rows::check_oversized_rows;
 use self::stored_expiry::check_no_row_expires;
 use self::write_mode::{WriteMode, check_no_field_is_removed};
@@ -130,6 +130,9 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
         let result =
             load_rows(source, mode, deferred_rows, !arguments.keep_keys, &client, &mut loader)
                 .await;
+        if result.as_ref().is_err_and(|error| error.is::<ExportDeniedError>()) {
+            return result;
+        }
         result.with_context(|| {
             PartialWrite(format!(
                 "stopped after writing at least {} records",

@@ -11,6 +11,14 @@ use crate::commands::backup::retire_source::RETIREMENT_NOTE;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// The refusal of an export before its first row.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no row was written: importing an export into a cluster with rows needs the capability admin; pass \
+     --keep-keys if the rows are not the effects of requests to another cluster"
+)]
+pub(super) struct ExportDeniedError;
+
 /// An import that has raised the key floors before its first row, because an interrupted one leaves rows too.
 pub(super) struct KeyExpiry {
     /// When the input was last written. `None` for a pipe.
@@ -33,11 +41,7 @@ impl KeyExpiry {
         let expiry = Self { modification_time, is_migration: is_export && !has_rows };
         if is_export || is_json && !has_rows {
             let context = "cannot record that the source of the rows may still commit";
-            ensure!(
-                !record_source(client).await.context(context)?,
-                "no row was written: importing an export into a cluster with rows needs the capability admin; pass \
-                 --keep-keys if the rows are not the effects of requests to another cluster"
-            );
+            ensure!(!record_source(client).await.context(context)?, ExportDeniedError);
             eprintln!("{RETIREMENT_NOTE}");
         }
         let lead = expiry.compute_source_lead();
