@@ -7,3 +7,5 @@
 **Fix.** No worker issues a timestamp in the rest of the microsecond after such a multiple. That advances a clock by at most 1 µs in 4 ms. An uncertified cut is an arbitrary timestamp, and can still share its microsecond with a later commit.
 
 **Test.** `commit_after_a_cut_has_a_later_microsecond`. The tester's script then found 0 of 25.
+
+**Cost.** Not measured. A commit time can be 1 µs later.

@@ -7,3 +7,5 @@
 **Fix.** [Dropping the future cancels the call](cancelled-write-kept-retrying.md), so the connection limit now bounds small requests. The memory budget bounds the large ones.
 
 **Test.** `cancelled_write_has_its_id_and_cannot_overwrite_a_later_write` covers dropped futures. Only the tester's script covers the gateway itself.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@
 **Test.** `free_space_is_limited_by_blocks_and_by_inodes`.
 
 **Limit.** A quota that `statvfs` does not report is still not seen. That case was not tested.
+
+**Cost.** Not measured. With few free inodes, the log starts its cycles earlier.

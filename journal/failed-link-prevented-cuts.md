@@ -7,7 +7,7 @@
 **Fix.** From cluster version 2 on, a server also sends its notices for an unreachable server through two others. A notice states a fact about its creator, so its path does not matter for safety.
 A server that has missed three cuts is probed, because a worker may share no partition with it. Both commands print the warning.
 
-**Tests.** `cuts_stay_certified_beside_a_failed_link`, and the scripts `export_waits_silently_beside_cut_link` (now 3 s) and `uncertified_export_omits_warning`.
+**Tests.** `cuts_stay_certified_beside_a_failed_link`. A tester's export beside a cut link now takes 3 s.
 
 **Cost.** While cuts run beside an unreachable server, each notice is sent twice more. Beside a failed link, an output that waits for a cut waits for two hops.
 

@@ -9,3 +9,5 @@ pass a partition to one that had exited. With memory durability the checkpoint t
 
 **Test.** That tester's script, `reproductions/recovery/second_signal_voids_final_checkpoint.py`. It can miss the race, which takes a worker that is descheduled in the turn of such a move. A patched build, in which a worker sleeps for 300 ms and then moves a partition just before it
 begins to stop, exited with `the final checkpoint lacks 1 partitions` without the fix, and saved it with the fix.
+
+**Cost.** Not measured. A stop waits for one turn of its slowest worker.

@@ -24,7 +24,7 @@ While the source still holds that claim, `promote` and `switchover` name the unf
 
 ## A late fence lowered the versions
 
-**Found by** a model tester of the fix (`reproductions/standby/late_fence_lowers_versions.py`).
+**Found by** a model tester of the fix.
 
 A lossy recovery puts a log days ahead of the wall clock. Its continuations were then ordered by the time since the log had ended, which a fence after an unplanned promotion understates. The source does not know the successor's cut,
 and assuming an earlier one would put later restores of its backups below the reopened log.

@@ -7,3 +7,5 @@
 **Fix.** The server also sets hyper's limit on the size of the headers.
 
 **Test.** `headers_above_their_limit_get_status_431`.
+
+**Cost.** Not measured. Headers above 64 KiB, which could pass before, are now always refused.

@@ -9,3 +9,5 @@
 **Rejected.** Applying the switch late. The first start has freed the blocks of its image, whose file may hold a segment by now.
 
 **Test.** `switch_that_an_earlier_start_could_not_read_is_reported`.
+
+**Cost.** Not measured. The affected partition is copied again.

@@ -24,7 +24,7 @@ A counting allocator showed at most 310 MiB of live buffers in the last variant.
 **Measured** with the fix: peaks of 1,282 to 1,513 MiB in six runs, against a bound of 1,536 MiB. The machine was saturated, and five of them completed only 16 to 151 scans. The sixth completed 1,018, while 387 failed
 as `unavailable` and 384 timed out. The run before it, of an optimized build without the fix, peaked at 1,985 MiB and had 1,852, 29 and 71. How much of that difference the closing of slow clients causes was not measured.
 
-**Test.** `workers_at_the_memory_limit_share_one_budget_for_large_results` holds 160 MB of results without the budget. Only `reproductions/stress/large_reads_exceed_memory_limit.py` measures the resident memory.
+**Test.** `workers_at_the_memory_limit_share_one_budget_for_large_results` holds 160 MB of results without the budget. No test measures the resident memory.
 
 **Cost.** Near the limit, an execution of over 16 KiB repeats its first 16 KiB, at most four run at once, and one that finds the budget full waits for at least 20 ms, even if it only writes. Slow readers delay the large reads of others.
 

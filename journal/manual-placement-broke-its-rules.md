@@ -23,3 +23,5 @@ The return to a pin replaced a copy that was only briefly not current, even the 
 A model tester of overload migrated a partition, restarted its primary, and pinned it. The role returned to the earlier target, because a pin kept an operator's earlier choice.
 A new pin now takes the present primary (`pin_keeps_the_present_primary_instead_of_an_earlier_migration_target`, which failed before). `balance spread --pin` pins each move as it ends,
 so that a failover during the command does not change its result.
+
+**Cost.** Not measured.

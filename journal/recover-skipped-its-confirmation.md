@@ -8,6 +8,6 @@
 
 **Fix.** Without a terminal it shows the plan and refuses, unless it has `--yes`. It does not read a pipe, which may never end.
 
-**Test.** The cluster tests of `recover` assert the refusal before their lossy recovery.
+**Test.** `a_single_stale_copy_continues_only_if_data_loss_is_accepted` asserts the refusal before its lossy recovery.
 
 **Cost.** A script that forces a recovery needs `--yes`.

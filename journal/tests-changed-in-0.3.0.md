@@ -2,6 +2,7 @@
 
 A model reviewer who wrote none of the changes read every change of an existing test, mutation and script from 6c2c1c53 to d0df61c5.
 No test of 0.2.0 was deleted, and no checker of the simulator or the audit was loosened. The verdicts come from reading, except where a run is named.
+Scripts without a directory are those of the testers, and are not in this repository.
 
 ## Scenarios that became bounds on a median
 

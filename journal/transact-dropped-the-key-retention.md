@@ -7,3 +7,5 @@
 **Fix.** The generated key takes the retention, as it already took the scope.
 
 **Test.** `key_that_transact_generates_has_the_retention_of_the_request`.
+
+**Cost.** Not measured. The key is stored for as long as the request asks.

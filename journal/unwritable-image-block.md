@@ -9,3 +9,5 @@
 **Rejected.** Avoiding the blocks of a failed write. A device that fails as a whole for a few seconds would take all free blocks out of use.
 
 **Test.** `failing_image_write_abandons_the_disk_without_a_backlog`.
+
+**Cost.** Not measured. Such a server now gives up its disk after the timeout.
