@@ -20,3 +20,19 @@ The other paths were read. Requests delete an overdue row first, reads at a time
 **Tests:** `on_expire_creates_a_row_that_a_scan_has_skipped` and `hold_and_its_overdue_target_expire_in_the_order_of_their_expiry_times`. Both failed before.
 
 **Cost.** One more lookup for each update of an `on_expire`. A target that a scan has skipped is created again even if its hold was due first, as after a `get`.
+
+## A table scan omitted a row that expired just after its hold
+
+**Found by** a model tester of holds. A row expired 2 ms after the hold that adds to it. A table scan omitted the row before the next sweep, and the addition was lost in 24 of 24 rounds.
+
+**Cause.** A table scan omitted every unlocked overdue row, although a target that expires with or after its hold exists until the `on_expire` has applied.
+
+**Fix.** Each page finds the first overdue row with an `on_expire`, and returns the overdue rows from that expiry time on with `ttl_ms` 1, unless a scan has skipped them. After 1,024 rows the search assumes that the next one has an `on_expire`.
+
+**Rejected.** Counting the omission as a skip of the whole partition passed the tester's script, but creates targets again without a lifetime.
+
+**Test.** `table_scan_omits_an_overdue_target_only_if_it_expires_before_its_hold`.
+
+**Cost.** Up to 1,024 lookups for a page while rows are overdue; not measured. Beside an overdue hold or a mass expiry, a table scan returns rows until the sweep deletes them.
+
+**Remains.** An export still omits such a row. A table scan logs no clock, so a new primary with a late estimate could return a row that it omitted. A simulated power loss did not show that.

@@ -272,10 +272,12 @@ impl<'a> PageReader<'a> {
                     return;
                 }
             };
-            let is_locked = || {
-                (pending_rows.context.is_row_locked)(record.key, store.hash_group(record.key.group))
+            let is_retained = |expiry_ms| {
+                let context = pending_rows.context;
+                (context.is_row_locked)(record.key, store.hash_group(record.key.group))
+                    || context.may_await_on_expire(record.key, expiry_ms)
             };
-            if let Some(row) = self.select_row(key, record, is_locked) {
+            if let Some(row) = self.select_row(key, record, is_retained) {
                 encode(&mut self.rows, &row);
                 if StoredRow::has_on_expire(record.value) {
                     encode(
@@ -349,13 +351,15 @@ impl<'a> PageReader<'a> {
         &self,
         key: &'r [u8],
         record: Record<'r>,
-        is_locked: impl FnOnce() -> bool,
+        is_retained: impl FnOnce(u64) -> bool,
     ) -> Option<PageRow<'r>> {
         let StoredRow { expiry_ms, version, on_expire, row } =
             StoredRow::decode(record.value).expect("stored rows are valid");
         let version = version.unwrap_or(record.version);
         let ttl_ms = expiry_ms.map(|expiry_ms| {
-            compute_ttl_ms(expiry_ms, self.clock_ms, || !on_expire.is_empty() || is_locked())
+            compute_ttl_ms(expiry_ms, self.clock_ms, || {
+                !on_expire.is_empty() || is_retained(expiry_ms)
+            })
         });
         let current = VersionedRow { row: RowRef::from_trusted_bytes(row), version };
         let is_selected = ttl_ms != Some(0) && self.filter.matches_row(current);

@@ -24,6 +24,7 @@ use crate::admission::{check_congestion, create_overload_error};
 use crate::caller::Caller;
 use crate::concurrency::Requester;
 use crate::context::Context;
+use crate::expiry::find_first_hold_expiry_ms;
 use crate::feeds;
 use crate::standby::create_role_error;
 
@@ -44,6 +45,7 @@ pub(crate) fn handle_table_scan(
             "the server has no memory for more large results",
         ));
     }
+    let hold_expiry_ms = find_first_hold_expiry_ms(context);
     let Context { primary, service, locks, history, .. } = context;
     let is_row_locked = |key: Key, hash| {
         let requester = &Requester { partition: service.partition, ..Requester::default() };
@@ -51,8 +53,12 @@ pub(crate) fn handle_table_scan(
         !locks.is_row_free(&Access::new(key, hash, Mode::Guard), requester)
     };
     let history = service.select_history(history);
-    let result =
-        reader.read_page(&mut ScanContext { primary, history, is_row_locked: &is_row_locked });
+    let result = reader.read_page(&mut ScanContext {
+        primary,
+        history,
+        is_row_locked: &is_row_locked,
+        hold_expiry_ms,
+    });
     context.policies.budget.charge_work(reader.examined_bytes);
     if is_memory_scarce {
         settle_result(

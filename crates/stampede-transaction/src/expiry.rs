@@ -36,6 +36,8 @@ const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 const MAX_SWEEP_ROW_COUNT: usize = 256;
 /// The number of overdue rows that one sweep visits, including those that are locked.
 const MAX_VISITED_ROW_COUNT: usize = 32 << 10;
+/// The number of overdue rows in which a page of a table scan looks for an `on_expire`.
+const MAX_HOLD_SEARCH_ROW_COUNT: usize = 1 << 10;
 /// A sweep also ends after this much work.
 const MAX_SWEEP_WORK_BYTES: usize = 1 << 20;
 /// What a deletion adds to the work of a turn, beside its row, which is copied to the undo queue.
@@ -119,6 +121,19 @@ pub(crate) fn delete_row_if_overdue(context: &mut Context, key: Key) {
         );
         context.finish_entry();
     }
+}
+
+/// Returns a lower bound of the expiry times of the overdue rows with an `on_expire`, unless there are none.
+pub(crate) fn find_first_hold_expiry_ms(context: &Context) -> Option<u64> {
+    let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
+    let has_on_expire = |key| {
+        state.get_store(Space::Rows).get(key).is_some_and(|row| StoredRow::has_on_expire(row.value))
+    };
+    (state.iterate_expiring_rows())
+        .take_while(|&(expiry_ms, _)| expiry_ms <= clock_ms)
+        .enumerate()
+        .find(|&(index, (_, key))| index == MAX_HOLD_SEARCH_ROW_COUNT || has_on_expire(key))
+        .map(|(_, (expiry_ms, _))| expiry_ms)
 }
 
 /// Returns whether scans already treat the row `key` as deleted, so that no lock protects it.

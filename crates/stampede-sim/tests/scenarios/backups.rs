@@ -14,6 +14,7 @@ mod continuous;
 mod feeds;
 mod forced_elections;
 mod log_leases;
+mod omitted_rows;
 mod restores;
 mod rollbacks;
 mod standby;
