@@ -9,8 +9,10 @@ The fence and the unfence are log entries, so they were lost like commits, but w
 
 **Cause.** The unfence and the recovery each skipped a random count of client generations, from the same range. So the lost generation could be the higher one, and the returning server spread it.
 
-**Fix.** A forced unfence skips only 1,024 generations, and every recovery exceeds about 1,000 such skips. The source needs no random range: it has lost none of its own outcomes, its successor's keys name
+**Fix.** A forced unfence skips only 16,385 generations, and every recovery exceeds about 60 such skips. The source needs no random range: it has lost none of its own outcomes, its successor's keys name
 another cluster, and its successor's ids are at least a whole skip ahead, where they are `expired`. The test is `lossy_recovery_from_an_earlier_copy_skips_the_generations_of_forced_unfences`.
+
+The first fix skipped 1,024, which counted as 17 hours that had elapsed. A model tester then found the outcomes of committed ids `expired` (`skips_of_generations_expire_no_outcome`).
 
 **Remains.** A restore or a promotion continues from the generation of its source, which can be any, and an earlier copy has no trace of it. So no skip is certain to exceed it. A lost lossy recovery draws from the same range as the next,
 and 32 bits are too few for a clock that orders skips of 2^20. `recovery_from_a_copy_before_a_restore_exceeds_the_lost_generation` is expected to fail.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use stampede_protocol::id::{Lineage, LogIndex};
+use stampede_protocol::id::{ClientGeneration, Lineage, LogIndex};
 
 /// The group of the metadata record that holds the [`Horizon`].
 pub const HORIZON_GROUP: &[u8] = b"outcomes";
@@ -11,8 +11,6 @@ pub const HORIZON_GROUP: &[u8] = b"outcomes";
 pub const OUTCOME_AGES_GROUP: &[u8] = b"outcome_ages";
 /// A sweep visits every record, so the floor advances only this often within the retention.
 const SAMPLES_PER_RETENTION: u32 = 8;
-/// A larger advance of the generation is the skip of a restore or recovery, which takes no time.
-const MAX_ELAPSED_GENERATION_COUNT: u32 = 1 << 14;
 
 /// The replicated limits of what the partition knows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -58,7 +56,7 @@ impl OutcomeAges {
             if advance <= retained_count / SAMPLES_PER_RETENTION {
                 return None;
             }
-            if advance <= MAX_ELAPSED_GENERATION_COUNT {
+            if advance <= ClientGeneration::MAX_ELAPSED_COUNT {
                 self.samples
                     .iter_mut()
                     .for_each(|sample| sample.age = sample.age.saturating_add(advance));
@@ -75,5 +73,20 @@ impl OutcomeAges {
     /// Returns the generation of the newest sample, or 0.
     pub fn get_newest_generation(&self) -> u32 {
         self.samples.back().map_or(0, |sample| sample.generation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skips_of_generations_expire_no_outcome() {
+        let first = ClientGeneration(1 << 24);
+        for skipped in [first.skip_fenced_generations(), first.skip_lost_generations(1)] {
+            let mut ages = OutcomeAges::default();
+            ages.add_sample(first.0, 1, 64);
+            assert_eq!(ages.add_sample(skipped.0, 2, 64), Some(0), "generation {skipped}");
+        }
     }
 }

@@ -13,10 +13,13 @@ const MIN_FIRST_GENERATION: u32 = 1 << 24;
 const MAX_FIRST_GENERATION: u32 = 1 << 28;
 /// A skip takes one to four of this many parts of the remaining generations, so they never run out.
 const SKIP_DIVISOR: u32 = 4096;
-/// The generations of 17 hours. The smallest skip of a lossy recovery exceeds about 1,000 of these.
-const UNFENCE_SKIPPED_COUNT: u32 = 1 << 10;
+/// The smallest skip that does not count as elapsed time. That of a lossy recovery exceeds about 60 of these.
+const UNFENCE_SKIPPED_COUNT: u32 = ClientGeneration::MAX_ELAPSED_COUNT + 1;
 
 impl ClientGeneration {
+    /// A larger advance of the generation is a skip, which takes no time.
+    pub const MAX_ELAPSED_COUNT: u32 = 1 << 14;
+
     /// Returns the generation at which `cluster` starts.
     pub fn from_cluster(cluster: ClusterId) -> Self {
         let range_length = u64::from(MAX_FIRST_GENERATION - MIN_FIRST_GENERATION);

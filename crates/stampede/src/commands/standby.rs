@@ -46,8 +46,7 @@ enum Action {
     /// It needs neither the source nor the following process, but is refused while the source is known to run
     /// without a fence. A source that does not answer needs --source-stopped. If it is interrupted, repeat it.
     Promote {
-        /// State that a source which does not answer will never serve again. If it does, both clusters accept writes. Versions and feed positions
-        /// fall if the successor was itself opened by force, or was the source of a restore or a promotion
+        /// State that a source which does not answer will never serve again. If it does, both clusters accept writes
         #[arg(long, help_heading = "Source")]
         source_stopped: bool,
         #[command(flatten)]
@@ -64,7 +63,8 @@ enum Action {
     /// Lets a fenced source serve again, unless a promotion has claimed the fence.
     Unfence {
         /// Give up the commits of a successor, as a restore would: earlier keys expire, and feeds are suspended, even
-        /// without a fence. If the successor still exists, both clusters accept writes
+        /// without a fence. If the successor still exists, both clusters accept writes. Versions and feed positions fall if
+        /// the successor was itself opened by force, or was the source of a restore or a promotion
         #[arg(long)]
         force: bool,
         #[command(flatten)]
