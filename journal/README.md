@@ -290,12 +290,13 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
   [lossless-switchover-expired-uuid-keys](lossless-switchover-expired-uuid-keys.md), [lossy-recovery-repeated-changes](lossy-recovery-repeated-changes.md),
   [medium-error-prevented-a-start](medium-error-prevented-a-start.md), [minority-of-clocks-was-a-local-majority](minority-of-clocks-was-a-local-majority.md),
-  [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md), [move-rolls-back-for-large-rows](move-rolls-back-for-large-rows.md),
-  [move-to-a-slow-disk-refuses-writes](move-to-a-slow-disk-refuses-writes.md), [moving-primaries-prevented-cuts](moving-primaries-prevented-cuts.md),
-  [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md), [no-state-copy-joined-a-move](no-state-copy-joined-a-move.md),
-  [node-dropped-options-and-fields](node-dropped-options-and-fields.md), [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md),
-  [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md), [on-expire-added-to-a-skipped-row](on-expire-added-to-a-skipped-row.md),
-  [oversized-row-broke-backups](oversized-row-broke-backups.md), [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md),
+  [misleading-errors-of-keys-and-import](misleading-errors-of-keys-and-import.md), [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md),
+  [move-rolls-back-for-large-rows](move-rolls-back-for-large-rows.md), [move-to-a-slow-disk-refuses-writes](move-to-a-slow-disk-refuses-writes.md),
+  [moving-primaries-prevented-cuts](moving-primaries-prevented-cuts.md), [new-feed-delivered-a-later-row](new-feed-delivered-a-later-row.md),
+  [no-state-copy-joined-a-move](no-state-copy-joined-a-move.md), [node-dropped-options-and-fields](node-dropped-options-and-fields.md),
+  [old-disk-answered-stale-reads](old-disk-answered-stale-reads.md), [old-query-without-scope-was-aborted](old-query-without-scope-was-aborted.md),
+  [on-expire-added-to-a-skipped-row](on-expire-added-to-a-skipped-row.md), [oversized-row-broke-backups](oversized-row-broke-backups.md),
+  [panic-on-stale-reads-reached-the-caller](panic-on-stale-reads-reached-the-caller.md),
   [parent-context-ended-before-its-child](parent-context-ended-before-its-child.md), [partial-fence-shown-as-fenced](partial-fence-shown-as-fenced.md),
   [past-clock-step-hid-a-lead](past-clock-step-hid-a-lead.md), [piped-import-refused-new-uuids](piped-import-refused-new-uuids.md),
   [placeholder-error-lacked-its-label](placeholder-error-lacked-its-label.md),

@@ -91,6 +91,12 @@ So does a returning copy with commits that `--trust-disks` has lost to an old di
 
 **Remains.** Only the indexes are compared for a group that has had 16 further restart elections, or that began below cluster version 2. Changes of settings have no timestamp, and so stop nothing in the case above.
 
+## A longer rival copy is never replaced (open)
+
+**Found by** a model tester of these fixes. A server started with the disk of a second group that had the same epoch, a longer log and no commits. It logged that it discards the copy, but never became ready.
+Before the comparison of restart elections it stayed unready too. From the code, the copy deletes itself only if the logs share a position, and otherwise refuses the image as stale.
+No fix was tried, because it would delete copies on more paths. The partitions serve from two copies. `reproductions/standby/longer_rival_copy_is_never_replaced.py` is an expected failure.
+
 ## Everything else that a start reads
 
 | State | Why an old one does no harm |
