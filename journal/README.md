@@ -282,12 +282,12 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [image-continued-across-a-promotion](image-continued-across-a-promotion.md), [import-expired-the-keys-of-a-day](import-expired-the-keys-of-a-day.md),
   [import-lost-holds](import-lost-holds.md), [import-reported-keys-of-its-source-as-aborted](import-reported-keys-of-its-source-as-aborted.md),
   [interactive-failures-were-not-confirmed](interactive-failures-were-not-confirmed.md), [intermittent-sector-hid-a-switch](intermittent-sector-hid-a-switch.md),
-  [interrupted-command-printed-no-key](interrupted-command-printed-no-key.md), [java-response-thread-died-without-heap](java-response-thread-died-without-heap.md),
-  [java-responses-needed-the-executor](java-responses-needed-the-executor.md), [lagging-listing-ended-a-restore-early](lagging-listing-ended-a-restore-early.md),
-  [large-change-outlasted-a-feed-call](large-change-outlasted-a-feed-call.md), [large-http-reads-blocked-other-callers](large-http-reads-blocked-other-callers.md),
-  [large-reads-exceeded-the-memory-limit](large-reads-exceeded-the-memory-limit.md), [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md),
-  [late-acknowledgement-of-a-removed-copy](late-acknowledgement-of-a-removed-copy.md), [left-out-servers](left-out-servers.md),
-  [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
+  [interrupted-command-printed-no-key](interrupted-command-printed-no-key.md), [invalid-choice-reruns-until-its-timeout](invalid-choice-reruns-until-its-timeout.md),
+  [java-response-thread-died-without-heap](java-response-thread-died-without-heap.md), [java-responses-needed-the-executor](java-responses-needed-the-executor.md),
+  [lagging-listing-ended-a-restore-early](lagging-listing-ended-a-restore-early.md), [large-change-outlasted-a-feed-call](large-change-outlasted-a-feed-call.md),
+  [large-http-reads-blocked-other-callers](large-http-reads-blocked-other-callers.md), [large-reads-exceeded-the-memory-limit](large-reads-exceeded-the-memory-limit.md),
+  [large-transactions-stopped-a-standby](large-transactions-stopped-a-standby.md), [late-acknowledgement-of-a-removed-copy](late-acknowledgement-of-a-removed-copy.md),
+  [left-out-servers](left-out-servers.md), [links-without-checksums](links-without-checksums.md), [loosened-tests](loosened-tests.md),
   [lossless-switchover-expired-uuid-keys](lossless-switchover-expired-uuid-keys.md), [lossy-recovery-repeated-changes](lossy-recovery-repeated-changes.md),
   [medium-error-prevented-a-start](medium-error-prevented-a-start.md), [minority-of-clocks-was-a-local-majority](minority-of-clocks-was-a-local-majority.md),
   [misleading-errors-of-keys-and-import](misleading-errors-of-keys-and-import.md), [monotonic-drift-refused-correct-clocks](monotonic-drift-refused-correct-clocks.md),

@@ -47,3 +47,9 @@ The plan warns before the confirmation. `recovery_continues_above_a_forced_unfen
 
 No format changes. A lossy recovery inspects each partition once more, which takes 1 s if one is unavailable. If one surviving copy has a fence that was removed later, the other recovered partitions get it too, until the next `unfence`.
 A partition that takes another's version clock does not store it. Its next restore, promotion or forced unfence therefore skips again, and a later successor of an older copy stays below that.
+
+## Open: the other partition's clock is forgotten
+
+A model tester of these fixes showed what follows from that. After such a recovery, `--trust-disks` and another lossy recovery lowered 20 of 40 versions by up to 9e9. So did a restore elsewhere and a forced unfence, by the age of the backup.
+No fix was tried. The barrier of the recovery would have to store the offset, which needs a field in `ForcedElection` at cluster version 2. Without the borrowed clock, the versions fell at the first recovery already.
+`reproductions/standby/borrowed_version_clock_is_forgotten.py` is an expected failure.
