@@ -109,6 +109,24 @@ A later series ran the same way, on a host whose other tenants took CPU time fro
 
 One run of c985f1b0 missed the sale's bound of 10 ms. The failover gap is again longer. No request failed in `short-sale`, `kill-production` or `migration`.
 
+Two further series ran the same way on the finished code, db2fddcb and 8b0f0e92, whose programs are the same. Other tenants took CPU time from most runs. An asterisk marks a void run.
+
+| Load | Figure | 6c2c1c53 | Finished code |
+|---|---|---|---|
+| `short-sale=100000` | Checkout p99, ms | 10.1, 6.3, 3.4, 10.0, 17.7, 4.1 | 18.4, 10.6, 4.8, 6.6, 11.0, 12.5 |
+| | CPU per transaction, us | 58.6, 58.1, 56.6, 57.7, 57.4, 56.4 | 59.0, 58.7, 57.6, 59.1, 58.8, 58.9 |
+| `saturated-sale` | Commits a second, thousands | 452, 415, 492, 434, 341\*, 449 | 358\*, 438, 467, 333\*, 426, 321\* |
+| `saturated-flash` (all void) | Commits a second, thousands | 646, 945, 993, 735, 520, 611 | 576, 567, 760, 513, 650, 560 |
+| `kill-production` | Failover gap, ms | 134, 205, 140, 105, 247, 194 | 341, 218, 165, 246, 121, 120 |
+| | Commits in flight settled, ms | 232, 405, 231, 313, 472, 487 | 450, 390, 325, 458, 305, 349 |
+| | Recovery of the latency, ms | 300, 500, 300, 400, 1,100, 700 | **None within the run**, 500, 500, 600, 400, 400 |
+| `migration` | Move, s | 2.6, 2.0, 2.0, 3.3, 3.2, 3.2 | 3.2, 3.0, 3.9, 4.0, 3.8, 5.0 |
+| | Cutover, ms | 3.7, 3.1, 3.4, 5.5, 5.0, 3.4 | 2.4, 3.0, 2.9, 3.4, 3.9, 4.1 |
+| | CPU per transaction, us | 99.2, 95.2, 96.4, 100.6, 103.2, 101.4 | 104.2, 104.2, 104.7, 106.0, 107.1, 108.4 |
+
+The finished code missed the sale's bound of 10 ms in four of six runs, and 6c2c1c53 in three. Its saturated rates are lower in most pairs, by less than the spread of 6c2c1c53 itself. That was not traced,
+and the optimization profile is still that of 0.2.0. No request failed in `short-sale`, `kill-production` or `migration`.
+
 ### The move and the failover gap in the simulator
 
 One program ran on the simulators of 6c2c1c53 and of 9fb8610e with the fix of [the small write excess](move-to-a-slow-disk-refuses-writes.md).

@@ -33,7 +33,7 @@ One search of `hot-reads` found a capacity of 23,000 tx/s. At 70% of it nothing 
 
 ## Results
 
-`f59f60aa` ("new") alternated with the baseline, three runs each, on the same kind of machine. [Performance](../docs/performance.md#this-release) has the commands.
+`f59f60aa` ("new") alternated with the baseline, three runs each, on the same kind of machine. [Performance](../docs/performance.md#version-020) has the commands.
 Later commits are unmeasured here, among them `20334797`, which changes admission. A cell lists every run in order. Every audit passed,
 and the virtual CPUs waited at most 3.2 s for the host in a series of 97 to 139 s.
 
