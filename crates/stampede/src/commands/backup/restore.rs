@@ -90,7 +90,8 @@ async fn process_backup(arguments: &Arguments, client: Option<&Client>) -> anyho
         // The end of a running backup moves, and an interrupted restore must be repeated with the same cut.
         let is_continuous = Location::is_url(&arguments.input) || arguments.input.is_dir();
         if let Some(time) = time.as_ref().filter(|_| is_continuous && arguments.until.is_none()) {
-            _ = writeln!(io::stderr(), "note: restoring --until {time} --commit-time");
+            _ = writeln!(io::stderr(), "note: restoring --until {time}");
+            _ = writeln!(io::stderr(), "note: pass that time with --commit-time to repeat this");
         }
         let result = restore_backup(client, &backup, &report).await;
         ("restored", result.with_context(|| format!("cannot restore {path}"))?)
