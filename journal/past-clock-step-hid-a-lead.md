@@ -28,8 +28,8 @@ A copy that was made within 5 s of the cut's time passes for the original.
 
 **No check can detect that lead.** The copy holds only commit times. A step of the clocks leaves the same gap between two cuts as a pause of the backup beside an idle cluster, and a step before the oldest chain leaves none.
 
-**Fix.** The command refuses a time whose manifest has neither the writer's clock nor a modification time within 5 s of its cut, unless it gets `--commit-time`. A restore of the last cut needs no check, It names that flag on a line of its own, because programs read the time from the end of the first.
-and prints both flags for its repetition. The test is `time_in_a_copy_of_release_0_2_0_without_modification_times_must_be_a_commit_time`.
+**Fix.** The command refuses a time whose manifest has neither the writer's clock nor a modification time within 5 s of its cut, unless it gets `--commit-time`. A restore of the last cut needs no check,
+and prints both flags for its repetition. The test is `time_in_a_copy_of_release_0_2_0_without_modification_times_must_be_a_commit_time`. It names the flag on a line of its own, because programs read the time from the end of the first.
 
 **Cost.** Such a copy needs `--commit-time` although its clocks were correct. So does an original at the times that 0.2.0 stored over 5 s late, or if the storage's clock was that wrong. That ends once the retention has removed the chains of 0.2.0.
 
