@@ -6,7 +6,7 @@ single machine, with every kind of fault. The others ran on separate virtual mac
 network faults. All but one had five servers, and all ran beside a flash sale of 15,000 to 200,000 transactions a second.
 It found no safety violation, and **commits paused for over a second with a slow server**. The `bench` figures are from
 `02e076e`, on 12 cores of a shared machine. `sim` names modules of
-`crates/stampede-sim/tests/scenarios`, and `cluster` of `crates/stampede/tests/cluster`.
+`tests/simulator/tests/scenarios`, and `cluster` of `crates/stampede/tests/cluster`.
 [The journal](independent-check.md) lists every run and what the earlier ones found.
 
 | Promise | Tests | Result |

@@ -8,7 +8,7 @@ A model that had written none of the code listed the promises, recorded what cli
 [The audit](independent-check.md) used none of `first_of`, `on_expire`, `retain_results`, `return_on_failure`, `$commit_time` and the weaker read levels.
 Its lists and counters cannot judge them: whether a skipped warehouse was empty depends on the transaction's position in the serial order, and a search for that order does not scale.
 
-But the system now states the order. So each order of the new workload, `audit/shop`, stores its `$commit_time` and its `$chosen` warehouses, and each change of a stock row increments a count in it.
+But the system now states the order. So each order of the new workload, `tests/audit/shop`, stores its `$commit_time` and its `$chosen` warehouses, and each change of a stock row increments a count in it.
 The stored orders and the feed's expiries then give every row's history, and a read names a position in it. A false timestamp shows as a read or a choice that the replay cannot explain.
 Real time is checked separately, from the clients' clock. Half of the stock is in no feed, because a feed changes how additions are acknowledged (R39).
 
@@ -54,7 +54,7 @@ Exports from S3 stayed exact while a proxy failed, delayed or cut 8% of its requ
 
 - On `11e86ca2` they found both wrong answers that were known there: `--as-of` lacked up to 607 acknowledged commits, and a promoted standby reported committed keys as `aborted`. Both are gone.
 - Stale reads that were checked as snapshots gave 93 violations among 2,556 reads. Snapshots that were checked as strict gave none, even with skewed clocks, so that difference was never observed.
-- `audit/test_audit.py` alters a real record in eight ways for the shop, and expects each violation.
+- `tests/audit/test_audit.py` alters a real record in eight ways for the shop, and expects each violation.
 
 ## What it found
 

@@ -27,7 +27,7 @@ the partition has a feed.
 
 ## The cost
 
-Instructions of all three copies, by `scripts/count-instructions` with and without `--feed`. The consumer polls each of 585
+Instructions of all three copies, by `bench/count-instructions` with and without `--feed`. The consumer polls each of 585
 partitions four times a second.
 
 | | Checkout | `flash-sale` mix | Log bytes of the mix |

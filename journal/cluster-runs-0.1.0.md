@@ -29,7 +29,7 @@ stampede bench flash-sale --cluster $SEEDS --data-gb 50 --rate 400000 --duration
   --send-interval-us 2000 --generator-count 12 --generator-index $INDEX --step run --start-at $TIME --result run.json
 ```
 
-`scripts/plot-scaling` draws the plots from the timelines in [images/timelines](../docs/images/timelines). They include the
+`bench/plot-scaling` draws the plots from the timelines in [images/timelines](../docs/images/timelines). They include the
 warm-up and the drain at the end. Sizes in GB count row values, without keys, for one copy.
 
 ### The network

@@ -72,7 +72,7 @@ Short key retentions were not measured.
 
 ## The fixes since 0.2.0
 
-`scripts/measure_targets.py` ran these loads three times for each commit, alternately, on an otherwise idle virtual machine of 32 AMD EPYC threads.
+`bench/measure_targets.py` ran these loads three times for each commit, alternately, on an otherwise idle virtual machine of 32 AMD EPYC threads.
 8a66ac05 uses the optimization profile of 0.2.0, which no longer matches the changed functions. That may explain a part of the difference.
 
 | Load | Figure | 6c2c1c53 | 8a66ac05 |

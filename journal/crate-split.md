@@ -28,7 +28,7 @@ depends on `core`, `transaction` or `placement`. It still depends on `replicatio
 
 ## Cost
 
-Instructions per transaction from `scripts/count-instructions`, one run each, without the profile. Thin LTO and the existing
+Instructions per transaction from `bench/count-instructions`, one run each, without the profile. Thin LTO and the existing
 `#[inline]` attributes sufficed.
 
 | Type | `flash-sale`, before | After | `production-sale`, before | After |

@@ -40,7 +40,7 @@ transaction. Both builds ran at once on each of four CPUs of a busy machine, so 
 
 The second build also had a cache of rollbacks, which was not committed, and a prefetch in the row history.
 
-A cart write with its expiry now takes 17,400 instructions, and the mix 31,600 against 29,700 without expiry (`scripts/count-instructions --mix production
+A cart write with its expiry now takes 17,400 instructions, and the mix 31,600 against 29,700 without expiry (`bench/count-instructions --mix production
 --batch 75 --cart-ttl-ms 150`, with other changes of the same day). By time, expiry still adds 8% to the state machines with a lifetime of 2 s. The largest
 part of the index's samples is now the removal of a renewed or deleted row, which takes three misses in turn. Overlapping them gained nothing measurable.
 

@@ -25,7 +25,7 @@ system's rate went up after a run within the bound, and down after a miss.
 
 ```sh
 stampede bench flash-sale --durability memory --servers 4 --workers 5 --rate R --duration 60 --warm-up 3 --send-interval-us 1000
-scripts/compare-with-valkey --valkey-only --valkey 10x1x2 --rounds 1 --servers 4 --workers 5 --rate R --duration 60 --warm-up 3
+bench/compare-with-valkey --valkey-only --valkey 10x1x2 --rounds 1 --servers 4 --workers 5 --rate R --duration 60 --warm-up 3
 ```
 
 | System | Best rate within the bound | Checkouts/s | p99 | Ratio | The other runs |

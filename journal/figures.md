@@ -81,7 +81,7 @@ Overload, `baskets` and the cost of a change feed were not run on `f09f6fc`, nor
 
 | Measurement | Result | Commit |
 |---|---|---|
-| Instructions, by `scripts/count-instructions` | 46,812 per checkout, and 15,963 per transaction of the mix | `0646e8d` |
+| Instructions, by `bench/count-instructions` | 46,812 per checkout, and 15,963 per transaction of the mix | `0646e8d` |
 | Resident bytes per row byte, with 12 million carts of 200 B, one run | 1.41, or 1.33 per added row | `915d668` |
 | Resident bytes per idempotency key, one run | 34.4 | `915d668` |
 
@@ -96,7 +96,7 @@ atomic, and it can return unreplicated data. The runs alternated, and lasted 60 
 
 ```sh
 stampede bench flash-sale --durability memory --servers 4 --workers 5 --rate R --duration 60 --warm-up 3 --send-interval-us 1000
-scripts/compare-with-valkey --valkey-only --valkey 10x1x2 --rounds 1 --servers 4 --workers 5 --rate R --duration 60 --warm-up 3
+bench/compare-with-valkey --valkey-only --valkey 10x1x2 --rounds 1 --servers 4 --workers 5 --rate R --duration 60 --warm-up 3
 ```
 
 | System | Offered, tx/s | Committed, tx/s | Failed | p50, ms | p99, ms | p99.9, ms | CPU, us |

@@ -1,7 +1,7 @@
 # The independent check
 
 The simulator, the load generator and the history checker were written together with the system, so
-they could share its wrong assumptions. `audit/` was written from the promises in the documentation,
+they could share its wrong assumptions. `tests/audit/` was written from the promises in the documentation,
 by a model that had written none of the code, and uses only the public clients.
 [docs/audit.md](../docs/audit.md) describes it, and [another entry](audit-results-0.1.0.md) has its results for 0.1.0.
 
@@ -131,7 +131,7 @@ waited for their interpreter lock. With a plain shared flag, the gap after a loc
 
 ## Can the audit fail?
 
-`audit/test_audit.py` adds eight kinds of violation to a real record and expects each to be reported. The
+`tests/audit/test_audit.py` adds eight kinds of violation to a real record and expects each to be reported. The
 server was also weakened, by temporary patches:
 
 | Weakening | Faults | Reported |
@@ -223,7 +223,7 @@ messages, but later runs showed up to eight immediate refusals there, and always
 
 ### Can the new checks fail?
 
-Servers were built with patches from `mutations/`, and audited for 30 s under kills and `--slow-network`.
+Servers were built with patches from `tests/mutations/`, and audited for 30 s under kills and `--slow-network`.
 
 | Mutation | Detected |
 |---|---|

@@ -1,6 +1,6 @@
 # Mutations can lose their effect
 
-CI checks only that each patch in `mutations/` applies. A patch can still apply when it no longer compiles or no longer
+CI checks only that each patch in `tests/mutations/` applies. A patch can still apply when it no longer compiles or no longer
 fails its test, and four had once lost their effect unnoticed.
 
 A full run of `scripts/check_mutations.py` caught all 86 on f8b59d7 and on b9e07c8, so no patch or test needed repair.

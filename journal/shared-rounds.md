@@ -19,7 +19,7 @@ slots would stop behind one lost batch, and any bound on its length would ignore
 
 ## Each change by itself
 
-`scripts/count-instructions`, all three copies, disk durability. The time is that of `core_cost --disk` for the mix,
+`bench/count-instructions`, all three copies, disk durability. The time is that of `core_cost --disk` for the mix,
 with the builds running at once on one CPU of a busy machine, three or four times. Each row is against the one before it.
 
 | Change | Read | Cart write | Checkout | Mix | Time |

@@ -38,7 +38,7 @@ between the process and the source. The lag is the maximum of `standby_lag_secon
 | `switchover`, one run | 3.5 s |
 | CPU without load, two runs | 0.43 to 0.49 cores in the source, 0.38 to 0.54 in the standby, 0.34 to 0.53 in the process |
 
-With separate cores of a 32-core machine, `scripts/measure_standby.py --rate 100000 --duration 7 --warm-up 13` gave these, in one run each and without the optimization profile.
+With separate cores of a 32-core machine, `bench/measure_standby.py --rate 100000 --duration 7 --warm-up 13` gave these, in one run each and without the optimization profile.
 The first copy began just before the source's initial load.
 
 | Poll, ms | Batch, ms | Requests in flight | First cut after | Lag p50, p99 | Promotion | Cores of the standby |

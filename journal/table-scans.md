@@ -57,7 +57,7 @@ a damaged backup must change nothing.
 Rows store no time, and the orders of `flash-sale` have no time field. A version is a log index, so the command samples each partition's
 index, and later selects the rows at or below a sample that is old enough.
 
-`python -m scripts.measure_data_out soak --rate 15000 --duration 1200 --threads 2` ran on three servers with 4,096 partitions, logs on tmpfs, and a
+`python -m bench.measure_data_out soak --rate 15000 --duration 1200 --threads 2` ran on three servers with 4,096 partitions, logs on tmpfs, and a
 machine that was three times oversubscribed. About every 32 s it killed the archiver, and paused, stopped, killed or emptied one server.
 
 | | |

@@ -7,7 +7,7 @@ executions for three partitions, ten record writes with undo, and 7,500 instruct
 per-partition maps of tasks, intents and locks. Three faults shared the same code: a scan of all locks for each range,
 a pass over all waiters for each release, and a restart of the whole attempt for each wound.
 
-Counts are from `scripts/count-instructions` (callgrind, 585 partitions, disk records, all copies).
+Counts are from `bench/count-instructions` (callgrind, 585 partitions, disk records, all copies).
 
 ## Steps
 

@@ -42,7 +42,7 @@ are rejected: the schema is one object for all operations and does not say which
 
 ## Fuzzing
 
-`fuzz/run TARGET SECONDS` runs libFuzzer with debug assertions and no sanitizer. Each target had one core of
+`tests/fuzz/run TARGET SECONDS` runs libFuzzer with debug assertions and no sanitizer. Each target had one core of
 a busy machine, and no run found a crash, a timeout or a failed assertion.
 
 | Target | Asserts, beside no panic | Inputs in 300 s | In 100 s more, after the decoder was optimized |

@@ -2,12 +2,12 @@
 
 ## Problem
 
-The benchmarks use one interface, small rows and deep pipelines. `scripts/measure_width.py` times the rest:
+The benchmarks use one interface, small rows and deep pipelines. `bench/measure_width.py` times the rest:
 
 ```sh
 cargo build --release --bins --examples
 target/release/stampede local --servers 3 --workers 1 --durability memory --dir /tmp/width &
-scripts/measure_width.py /tmp/width    # with the Python package installed
+bench/measure_width.py /tmp/width    # with the Python package installed
 ```
 
 The figures are from commit `83eba64`, with 4,096 partitions, on one 8-core AMD EPYC virtual machine that ran

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Applies each patch of mutations/ to a copy of the working tree, and requires its test to fail.
+"""Applies each patch of tests/mutations to a copy of the working tree, and requires its test to fail.
 
 A patch starts with a description, a line `Rule: R2`, and a line `Test: ARGUMENTS` with the
 arguments of `cargo test`. See docs/testing.md.
@@ -164,11 +164,11 @@ def find_rules_without_mutation(mutations: list[Mutation]) -> list[str]:
 def main() -> None:
     """Exit with 1 unless every selected mutation is caught."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patches", nargs="*", type=Path, help="default: all of mutations/")
+    parser.add_argument("patches", nargs="*", type=Path, help="default: all of tests/mutations/")
     parser.add_argument("--jobs", type=int, default=1, help="the number of parallel checkouts")
     parser.add_argument("--dry-run", action="store_true", help="only check that the patches apply")
     arguments = parser.parse_args()
-    paths = arguments.patches or sorted(REPOSITORY.glob("mutations/*.patch"))
+    paths = arguments.patches or sorted(REPOSITORY.glob("tests/mutations/*.patch"))
     mutations = [read_mutation(path.resolve()) for path in paths]
     missing_rules = [] if arguments.patches else find_rules_without_mutation(mutations)
     if missing_rules:

@@ -1,5 +1,5 @@
 //! Counts the rows of a table or the changes of a feed through the Rust interfaces.
-//! `scripts/measure_data_out.py` times it.
+//! `bench/measure_data_out.py` times it.
 
 use clap::{Parser, ValueEnum};
 use stampede_backup::{Backup, capture_backup, export_rows};

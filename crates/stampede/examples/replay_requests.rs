@@ -1,6 +1,6 @@
 //! Times the requests of a file through the Rust client or the HTTP API, in a closed loop.
 //!
-//! `scripts/measure_width.py` runs it.
+//! `bench/measure_width.py` runs it.
 
 use std::path::PathBuf;
 use std::sync::Arc;

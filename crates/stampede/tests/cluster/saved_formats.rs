@@ -8,7 +8,6 @@ mod future_uuids;
 
 use std::fs;
 
-use stampede_core::{Settings, Worker, WorkerOptions};
 use stampede_json::{RowLine, RowView};
 use stampede_protocol::RowRef;
 use stampede_protocol::id::{Incarnation, ServerId};
@@ -18,6 +17,7 @@ use stampede_protocol::routing::ServerInfo;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::StoredRow;
 use stampede_wal::{LogOptions, OsFileSystem, Recovery};
+use stampede_worker::{Settings, Worker, WorkerOptions};
 
 pub use self::crashed_cluster::install_fixture;
 use crate::backup::export_lines;

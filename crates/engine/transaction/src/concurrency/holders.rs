@@ -1,0 +1,184 @@
+//! The claims of intents and reservations on their locks.
+
+use smallvec::SmallVec;
+use stampede_partition::execution::{Access, INLINE_FIELD_COUNT, Mode};
+use stampede_protocol::time::CommitTimestamp;
+use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
+
+use super::addition::ClaimNumber;
+use super::escrow::LedgerEntry;
+use super::lock::Lock;
+use super::lock_table::{LockId, LockTable};
+use super::{Rank, Requester};
+use crate::pool::Pool;
+use crate::slots::Slot;
+
+/// Who holds locks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Holder {
+    /// An intent, with its vote.
+    Intent(Slot, CommitTimestamp),
+    Reservation(u64),
+    /// A commit with this timestamp, which hides its idempotency key until it may be reported (R39).
+    Report(CommitTimestamp),
+}
+
+/// The locks of one intent or reservation.
+#[derive(Debug, Default)]
+pub(crate) struct HeldLocks {
+    claims: SmallVec<[(u32, LockId); 3]>,
+    is_stalled: bool,
+}
+
+impl HeldLocks {
+    /// Removes and returns the lock that was taken last.
+    pub fn split_off_last(&mut self) -> Self {
+        Self { claims: self.claims.pop().into_iter().collect(), is_stalled: self.is_stalled }
+    }
+}
+
+/// One holder's use of one lock. The claims on a lock form two doubly linked lists, the newest first.
+#[derive(Default)]
+pub(super) struct Claim {
+    /// The intent, or `None` for another holder.
+    pub intent: Option<Slot>,
+    pub rank: Rank,
+    pub mode: Mode,
+    /// Whether the holder is a reservation, or an intent that has replaced one.
+    pub was_reserved: bool,
+    vote: CommitTimestamp,
+    number: ClaimNumber,
+    previous: Option<u32>,
+    next: Option<u32>,
+    ledger_entries: SmallVec<[LedgerEntry; INLINE_FIELD_COUNT]>,
+}
+
+#[derive(Default)]
+pub(super) struct Holders {
+    claims: Pool<Claim>,
+    /// The number of the next claim.
+    pub next_number: ClaimNumber,
+}
+
+impl Holders {
+    pub fn count_claims(&self) -> usize {
+        self.claims.count_used_items()
+    }
+
+    /// Adds a claim for `access` on the lock `id` to `held`.
+    #[inline]
+    pub fn add_claim(
+        &mut self,
+        table: &mut LockTable,
+        id: LockId,
+        access: &Access,
+        holder: Holder,
+        requester: &Requester,
+        held: &mut HeldLocks,
+    ) {
+        let lock = &mut table[id];
+        let claim_index = self.claims.allocate_item();
+        self.claims.prefetch_free_item(1);
+        let claim = &mut self.claims[claim_index];
+        let mode = access.mode;
+        let next = lock.get_first_claim_mut(mode).replace(claim_index);
+        (claim.intent, claim.vote) = match holder {
+            Holder::Intent(slot, vote) => (Some(slot), vote),
+            Holder::Reservation(_) => (None, CommitTimestamp::ZERO),
+            Holder::Report(timestamp) => (None, timestamp),
+        };
+        claim.rank = requester.rank;
+        claim.was_reserved = claim.intent.is_none() || requester.reservation.is_some();
+        claim.mode = mode;
+        claim.number = self.next_number;
+        claim.previous = None;
+        claim.next = next;
+        claim.ledger_entries.clear();
+        for field in access.get_escrow_fields() {
+            claim.ledger_entries.push(lock.ledger.insert_term(&field.term));
+        }
+        if mode == Mode::Add {
+            lock.addition.record_fields(access.get_escrow_fields(), self.next_number);
+        }
+        match next {
+            Some(next) => self.claims[next].previous = Some(claim_index),
+            None if mode == Mode::Guard => {}
+            None => (lock.oldest_claim_number, lock.oldest_vote) = (self.next_number, claim.vote),
+        }
+        self.next_number += 1;
+        if let Holder::Reservation(reservation) = holder {
+            lock.reservation = Some(reservation);
+        }
+        lock.holder_counts[mode as usize] += 1;
+        lock.youngest_rank = lock.youngest_rank.max(requester.rank);
+        held.claims.push((claim_index, id));
+    }
+
+    /// Removes one claim of `held`, which is not stalled. Returns its lock and its mode.
+    #[inline]
+    pub fn pop_claim(
+        &mut self,
+        table: &mut LockTable,
+        held: &mut HeldLocks,
+    ) -> Option<(LockId, Mode)> {
+        let (claim_index, id) = held.claims.pop()?;
+        let lock = &mut table[id];
+        let Claim { mode, previous, next, ref ledger_entries, .. } = self.claims[claim_index];
+        ledger_entries.iter().for_each(|entry| lock.ledger.remove_entry(entry));
+        lock.holder_counts[mode as usize] -= 1;
+        match previous {
+            Some(previous) => self.claims[previous].next = next,
+            None => *lock.get_first_claim_mut(mode) = next,
+        }
+        if let Some(next) = next {
+            self.claims[next].previous = previous;
+        } else if let Some(previous) = previous.filter(|_| mode != Mode::Guard) {
+            lock.oldest_claim_number = self.claims[previous].number;
+            lock.oldest_vote = self.claims[previous].vote;
+        }
+        self.claims.free_item(claim_index);
+        Some((id, mode))
+    }
+
+    /// Iterates over the lock and the claim of each access of `held`.
+    pub fn iterate_held<'a>(
+        &'a self,
+        held: &'a HeldLocks,
+    ) -> impl Iterator<Item = (LockId, &'a Claim)> {
+        held.claims.iter().map(|&(claim_index, id)| (id, &self.claims[claim_index]))
+    }
+
+    /// Iterates over the claims on `lock`.
+    pub fn iterate_claims(&self, lock: &Lock) -> impl Iterator<Item = &Claim> {
+        let get_claim = |claim_index: u32| &self.claims[claim_index];
+        [lock.first_claim, lock.first_guard_claim].into_iter().flat_map(move |first_claim| {
+            std::iter::successors(first_claim.map(get_claim), move |claim| {
+                claim.next.map(get_claim)
+            })
+        })
+    }
+
+    #[inline]
+    pub fn set_stalled(&self, table: &mut LockTable, held: &mut HeldLocks, is_stalled: bool) {
+        if std::mem::replace(&mut held.is_stalled, is_stalled) != is_stalled {
+            for (id, claim) in self.iterate_held(held) {
+                let count = &mut table[id].stalled_counts[claim.mode as usize];
+                *count = if is_stalled { *count + 1 } else { *count - 1 };
+            }
+        }
+    }
+
+    /// Starts to load what the release of the first claims of `held` accesses.
+    #[inline]
+    pub fn prefetch_held(&self, table: &LockTable, held: &HeldLocks) {
+        for (id, claim) in self.iterate_held(held).take(2) {
+            prefetch_value(claim);
+            prefetch_prefix(&table[id], std::mem::offset_of!(Lock, addition));
+        }
+    }
+
+    /// Frees the memory that a burst has left.
+    pub fn release_memory(&mut self) {
+        self.claims.release_memory();
+    }
+}
