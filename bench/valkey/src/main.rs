@@ -129,7 +129,8 @@ async fn run_rounds(arguments: &Arguments) -> anyhow::Result<Vec<NamedReport>> {
                 true => find_max_rate(rate, options.duration, &progress, run_trial).await,
                 false => run_trial(rate, options.duration).await,
             };
-            // With I/O threads, Valkey 9.1.0 sometimes corrupts replies (journal/valkey-comparison.md).
+            // With I/O threads, Valkey 9.1.0 sometimes corrupts replies
+            // (journal/measurements/valkey-comparison.md).
             let report = match result {
                 Ok(result) => Report::new(&result),
                 Err(error) => {

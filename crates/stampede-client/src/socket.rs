@@ -14,7 +14,7 @@ pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     socket.set_nonblocking(true)?;
     socket.set_tcp_nodelay(true)?;
     // BBR paces writes, and cuts its window to 4 packets for 200 ms in every 10 s. Reno is always
-    // permitted. The choice must precede the handshake. See `journal/flush-policy.md`.
+    // permitted. The choice must precede the handshake. See `journal/decisions/flush-policy.md`.
     #[cfg(target_os = "linux")]
     if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
         socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno")).ok();
@@ -26,7 +26,7 @@ pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
 
 /// By default a lost packet can stall its connection for 200 ms, which is the failure timeout, and
 /// three losses in a row for 1.4 s. A kernel that lacks an option keeps its default. See
-/// `journal/partial-partitions.md`.
+/// `journal/decisions/partial-partitions.md`.
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "TCP_RTO_MIN_US has no safe wrapper")]
 fn shorten_retransmission_timeout(socket: &Socket) {

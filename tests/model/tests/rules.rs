@@ -60,7 +60,7 @@ fn get_counterexample_seed(clause: Clause) -> Option<u64> {
         Clause::RecoveredAdditionIsExclusive => FIRST_ORDERED_SEED + 83_895,
         Clause::CopyHoldsIndex => 424,
         Clause::CutUsesMinimum => 615,
-        // See `journal/timestamp-model.md`.
+        // See `journal/decisions/timestamp-model.md`.
         Clause::ElectionIsExposure
         | Clause::ResignationIsExposure
         | Clause::SealPrecedesNextClose

@@ -24,7 +24,7 @@ pub fn is_server_certificate(certificate: &CertificateDer) -> bool {
 }
 
 /// Omits P-384, which a server would choose whatever the order, and which makes a handshake several
-/// times slower. See `journal/width.md`.
+/// times slower. See `journal/measurements/width.md`.
 #[allow(deprecated, reason = "the post-quantum provider, aws-lc-rs, needs a long C build")]
 pub(crate) fn create_provider() -> Arc<CryptoProvider> {
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];

@@ -1,4 +1,5 @@
-//! Decides how much work a queue starts, and when it refuses work. See `journal/one-scheduler.md`.
+//! Decides how much work a queue starts, and when it refuses work. See
+//! `journal/decisions/one-scheduler.md`.
 //!
 //! Both follow from two measured rates: that of arrivals, and that of completions.
 

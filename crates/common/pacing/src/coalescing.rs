@@ -3,7 +3,7 @@
 //! With hundreds of clients nearly every response takes a write of its own, which costs more than most
 //! requests. That lengthens the turns, and a multi-partition commit waits for about ten of them. A request
 //! with one operation needs only a few, so its response may wait for the next one on its connection.
-//! See `journal/response-coalescing.md`.
+//! See `journal/decisions/response-coalescing.md`.
 
 use std::time::Duration;
 

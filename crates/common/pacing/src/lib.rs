@@ -1,6 +1,6 @@
 //! When servers and clients start a request, and when they write to a connection.
 //!
-//! Nothing here performs I/O or reads a clock. See `journal/send-policy.md`.
+//! Nothing here performs I/O or reads a clock. See `journal/decisions/send-policy.md`.
 
 mod admission;
 mod coalescing;

@@ -59,7 +59,7 @@ mod tests {
         assert!(u32::MAX - last.0 > 100 * 366 * 24 * 60, "{last}");
     }
 
-    /// No fix is possible. See `journal/recovery-from-before-a-fence.md`.
+    /// No fix is possible. See `journal/bugs/release-0.3.0/recovery-from-before-a-fence.md`.
     #[test]
     #[should_panic(expected = "below the lost generation")]
     fn recovery_from_a_copy_before_a_restore_exceeds_the_lost_generation() {

@@ -34,7 +34,8 @@ impl Timestamp {
     /// Rounds up to the next instant of `partition` among those that are `period` apart.
     ///
     /// For timers that every partition of a worker has. With [`Self::round_up`] they would all expire
-    /// in one long turn, which delays every commit in flight. See `journal/long-turns.md`.
+    /// in one long turn, which delays every commit in flight. See
+    /// `journal/decisions/long-turns.md`.
     #[inline]
     pub fn round_up_to_phase(self, period: Duration, partition: PartitionId) -> Self {
         let phase = period * (u32::from(partition.0) % PHASE_COUNT) / PHASE_COUNT;

@@ -1,7 +1,8 @@
 //! Bounds the large results of a server near its memory limit, whatever its number of workers and clients.
 //!
 //! A result counts from its execution until a socket accepts it: in the output gate of its partition, in a batch
-//! for another worker, and in the buffer of its connection. See `journal/large-reads-exceeded-the-memory-limit.md`.
+//! for another worker, and in the buffer of its connection. See
+//! `journal/bugs/release-0.3.0/large-reads-exceeded-the-memory-limit.md`.
 
 use stampede_protocol::limits::{MAX_MEMORY_EXCESS_BYTES, MAX_TRANSACTION_BYTES};
 

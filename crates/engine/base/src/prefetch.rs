@@ -4,7 +4,7 @@
 //! to a partition's state misses the cache. A miss costs some 200 ns, but misses that overlap cost
 //! 7 ns each. So before a worker handles a window of messages, it makes one pass over them for each
 //! level of pointers: pass `depth` reads what pass `depth - 1` asked for, and asks for what that
-//! points to. See `journal/prefetching.md`.
+//! points to. See `journal/decisions/prefetching.md`.
 //!
 //! Prefetch methods take `&self`. They can waste time, but cannot change a result.
 

@@ -132,7 +132,7 @@ mod tests {
         assert!(pool.lock_state().indexes[0].values().eq(&[0, 0]));
     }
 
-    /// An open bug: see `journal/restarted-gateways-took-the-client-limit.md`.
+    /// An open bug: see `journal/bugs/release-0.3.0/restarted-gateways-took-the-client-limit.md`.
     #[tokio::test]
     #[should_panic(expected = "the pool exceeds max_count")]
     async fn idle_writing_clients_return_to_their_share_after_the_cluster_has_grown() {

@@ -1,7 +1,7 @@
 //! Runs a busy [`EventLoop`] in the thread of a worker, between its turns.
 //!
 //! Two busy threads on one core wait for each other's time slices, which last milliseconds, and a
-//! checkout crosses about ten turns. See `journal/http-gateway.md`.
+//! checkout crosses about ten turns. See `journal/decisions/http-gateway.md`.
 
 use std::io;
 use std::os::fd::OwnedFd;

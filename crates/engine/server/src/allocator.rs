@@ -2,7 +2,8 @@
 //!
 //! By default it does so every second, on whichever thread frees something. A worker then stalls
 //! twice, for the system call and for the page faults of the next burst, and each stall causes
-//! another burst (see `journal/disk-tail-latency.md`). So the control thread returns the memory instead,
+//! another burst (see `journal/decisions/disk-tail-latency.md`). So the control thread returns the
+//! memory instead,
 //! while the server has little load or little memory.
 
 use std::sync::Arc;

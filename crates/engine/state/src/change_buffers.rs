@@ -3,7 +3,7 @@
 //! A queued change is a metadata record whose group holds its sequence number. Most live for less than a second,
 //! and are appended and deleted in order, which a buffer does without hashing or allocation. Any other record
 //! stays in the store. A record never moves between the two, and copies may differ in where
-//! they keep it. See `journal/cost-of-feeds.md`.
+//! they keep it. See `journal/decisions/cost-of-feeds.md`.
 
 use std::collections::VecDeque;
 use std::ops::Range;

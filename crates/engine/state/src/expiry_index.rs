@@ -5,7 +5,8 @@
 //! index keys, each after its length (`u16`).
 //!
 //! Rows with equal lifetimes enter at the end and leave at the start. So the first and the last run are plain
-//! buffers, and only whole runs pass through the tree between them (`journal/expiry-cost.md`).
+//! buffers, and only whole runs pass through the tree between them
+//! (`journal/decisions/expiry-cost.md`).
 
 mod removals;
 

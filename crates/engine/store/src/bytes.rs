@@ -1,7 +1,7 @@
 //! Hashing and comparison of keys, inline for the short ones that most lookups use.
 //!
 //! Library calls cost more than the work on 20 bytes, and `memcmp` takes a slow path on the dangling
-//! address of an empty slice (see `journal/row-store.md`).
+//! address of an empty slice (see `journal/decisions/row-store.md`).
 
 use std::cmp::Ordering;
 

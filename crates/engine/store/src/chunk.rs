@@ -3,7 +3,7 @@
 //! The kernel clears a huge page without being preemptible. That takes some 100 us on hardware, but
 //! several milliseconds where a hypervisor must first supply the memory, and it stalls whichever
 //! worker shares the processor. A server that observes this while it serves uses small pages for a
-//! time, although they slow lookups down (see `journal/row-store.md`).
+//! time, although they slow lookups down (see `journal/decisions/row-store.md`).
 #![allow(unsafe_code)]
 
 use std::alloc::{Layout, handle_alloc_error};

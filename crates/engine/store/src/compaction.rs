@@ -2,7 +2,7 @@
 //!
 //! A heap does not know the owner of a block. So it only stops allocating from the chunks that it
 //! *evacuates*, and the owner of each store finds their blocks by a pass over it. See
-//! `journal/freed-memory-served-one-size.md`.
+//! `journal/bugs/budgets/freed-memory-served-one-size.md`.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -1,7 +1,8 @@
 //! A size-class allocator with classes 8 bytes apart.
 //!
 //! General-purpose allocators space their classes up to 25% apart, which alone would use up the
-//! memory budget of a small row (see `journal/row-store.md`). Each thread allocates from its own
+//! memory budget of a small row (see `journal/decisions/row-store.md`). Each thread allocates from
+//! its own
 //! heap, so a heap's lock is contended only by a compaction, or after a store has moved to another
 //! thread.
 #![allow(unsafe_code)]

@@ -5,7 +5,7 @@
 //! that no resize disturbs. A resize touches one segment, whatever the size of the table.
 //!
 //! A slot also holds the *class* of its group, a short hash of the group's table name. A pass over one
-//! table skips the other classes without loading their blocks (`journal/table-scans.md`).
+//! table skips the other classes without loading their blocks (`journal/decisions/table-scans.md`).
 
 use std::cmp::Ordering;
 

@@ -2,7 +2,7 @@
 //!
 //! A primary reaches at least one of its followers. So if all failed links belong to one server, there
 //! is a path between any two primaries: through a responsive peer of the sender, and through the
-//! followers of the receiver. See `journal/partial-partitions.md`.
+//! followers of the receiver. See `journal/decisions/partial-partitions.md`.
 
 use std::collections::BTreeMap;
 

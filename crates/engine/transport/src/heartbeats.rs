@@ -1,4 +1,4 @@
-//! The heartbeats of a server process (R51). See `journal/liveness.md`.
+//! The heartbeats of a server process (R51). See `journal/decisions/liveness.md`.
 //!
 //! They have their own thread and connections, so neither a long turn nor a queue of data delays them.
 //! The thread wakes once in each interval, to read and to write, and not when a heartbeat arrives.

@@ -1,7 +1,8 @@
 //! Predicts the reads on which an optimistic first attempt would fail.
 //!
 //! Such an attempt costs its own transaction several rounds, and its intents delay the holders of the
-//! rows. So a transaction reserves these rows at its first read. See `journal/interactive-scheduling.md`.
+//! rows. So a transaction reserves these rows at its first read. See
+//! `journal/decisions/interactive-scheduling.md`.
 
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 //! A server sheds the requests that queue in its own process. It cannot see those that queue in the
 //! network or in front of a descheduled machine, and it has paid for a request before it can refuse
 //! it. It answers a ping as soon as it reads it, so a late pong shows exactly those queues. See
-//! `journal/client-pacing.md`.
+//! `journal/decisions/client-pacing.md`.
 
 use std::time::Duration;
 

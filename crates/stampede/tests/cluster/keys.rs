@@ -244,7 +244,8 @@ async fn cluster_that_an_export_has_filled_aborts_no_key_until_its_source_is_ret
     }
 }
 
-/// A new price list has the same bytes. See `journal/import-reported-keys-of-its-source-as-aborted.md`.
+/// A new price list has the same bytes. See
+/// `journal/bugs/release-0.3.0/import-reported-keys-of-its-source-as-aborted.md`.
 #[tokio::test]
 #[should_panic = "a commit of the source is aborted"]
 async fn export_that_was_converted_to_csv_aborts_no_key_of_its_source() {

@@ -11,7 +11,7 @@
 //!
 //! An old backup cannot know the number of forced unfences either. So only the first one skips, and every
 //! continuation of the log that it has opened keeps its version clock.
-//! See `journal/versions-from-the-wall-clock.md`.
+//! See `journal/bugs/elections/versions-from-the-wall-clock.md`.
 
 mod clock;
 #[cfg(test)]

@@ -2,7 +2,7 @@
 //!
 //! Each client connection becomes a [channel](stampede_protocol::channel). The proxy copies bytes and
 //! interprets no request. Routing, retries and transaction ids stay in the clients, to which the end of
-//! the proxy is a lost connection. See `journal/proxy.md`.
+//! the proxy is a lost connection. See `journal/decisions/proxy.md`.
 
 mod upstream;
 

@@ -138,7 +138,7 @@ fn inspection_of_a_replica_has_no_sizes_without_the_capability_status() {
     }
 }
 
-/// No fix is possible: see `journal/reader-of-one-table-received-others.md`.
+/// No fix is possible: see `journal/bugs/release-0.3.0/reader-of-one-table-received-others.md`.
 #[test]
 #[should_panic(expected = "the principal has found the value")]
 fn principal_that_only_adds_cannot_find_the_value_of_a_field() {

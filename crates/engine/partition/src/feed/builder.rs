@@ -1,7 +1,7 @@
 //! Turns the writes of one transaction or expiry into records of the queues.
 //!
 //! Most rows are read before anything replaces them. So a change refers to its row in the table, and the
-//! write that replaces the row copies it (`journal/feeds-in-timestamp-order.md`).
+//! write that replaces the row copies it (`journal/decisions/feeds-in-timestamp-order.md`).
 
 use crate::history::{Effect, RowChange, add_to_field, decode_stored_row};
 use stampede_base::shrink_buffer;

@@ -3,7 +3,8 @@
 //! The entry that changes a row of a feed's table also appends the change to a queue in the replicated
 //! state. So whatever undoes, copies or saves the row does the same to its change (R1). Each table has
 //! one queue, and a feed has a cursor into the queues of its tables. A read sorts the changes by
-//! timestamp. See `journal/change-feed.md` and `journal/feeds-in-timestamp-order.md`.
+//! timestamp. See `journal/decisions/change-feed.md` and
+//! `journal/decisions/feeds-in-timestamp-order.md`.
 
 mod builder;
 mod context;

@@ -2,7 +2,8 @@
 //!
 //! Each is a metadata record whose group holds its sequence number. The numbers are consecutive, so a
 //! queue needs no ordered group, in which appending and deleting cost twice as much
-//! (`journal/change-feed.md`). A record has consecutive changes of one transaction: a [`RecordHeader`], the
+//! (`journal/decisions/change-feed.md`). A record has consecutive changes of one transaction: a
+//! [`RecordHeader`], the
 //! transaction's id, and the [`StoredChange`]s.
 
 use std::borrow::Cow;

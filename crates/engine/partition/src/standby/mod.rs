@@ -1,7 +1,7 @@
 //! How a partition of a standby cluster stores and applies the records of its source.
 //!
 //! It first stores them, and applies them only up to a cut that all partitions have stored (R61). So its
-//! cluster can always be promoted by itself (R62). See `journal/standby.md`.
+//! cluster can always be promoted by itself (R62). See `journal/decisions/standby.md`.
 
 mod entry;
 pub mod replay;

@@ -1,7 +1,7 @@
 //! Lets a worker write the log itself, through io_uring, without waiting for the disk.
 //!
 //! The write thread sleeps twice for each sync and preempts a worker each time it wakes. A ring costs
-//! the worker one system call (see `journal/disk-tail-latency.md`).
+//! the worker one system call (see `journal/decisions/disk-tail-latency.md`).
 
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -16,7 +16,8 @@ use super::zeroing::get_zeros;
 use crate::mailbox::WAKER_TOKEN;
 
 /// `RWF_DSYNC` would not do: Linux 6.15 to 6.16.3 skip its sync if a direct write goes to a new or an
-/// unwritten extent. With `RWF_SYNC` no kernel takes that shortcut (`journal/write-ahead-log.md`).
+/// unwritten extent. With `RWF_SYNC` no kernel takes that shortcut
+/// (`journal/decisions/write-ahead-log.md`).
 ///
 /// Without `RWF_NOWAIT`, a write that must wait would run on a kernel thread that has no priority
 /// over the workers.

@@ -1,7 +1,8 @@
 //! Decides which blocks to fill with zeros ahead of the log.
 //!
 //! The first write to a preallocated block also changes the file's extent tree, which its sync must
-//! write afterward. One write of zeros pays that for several groups (see `journal/sustained-sale-latency.md`).
+//! write afterward. One write of zeros pays that for several groups (see
+//! `journal/decisions/sustained-sale-latency.md`).
 
 use std::ops::Range;
 use std::sync::LazyLock;

@@ -2,7 +2,8 @@
 //!
 //! Linux sends a bare acknowledgement when a read empties a socket in which two small segments are
 //! unacknowledged. That packet costs half of what a response saves by waiting for the next one. So such input
-//! is only peeked, and removed after the next write has acknowledged it. See `journal/response-coalescing.md`.
+//! is only peeked, and removed after the next write has acknowledged it. See
+//! `journal/decisions/response-coalescing.md`.
 
 use std::io::{self, ErrorKind, Read, Write};
 

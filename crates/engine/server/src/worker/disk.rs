@@ -12,7 +12,7 @@ use crate::disk::DiskRing;
 use crate::state::ServerState;
 
 /// A worker compresses its batches only with CPU time that it can spare. It has some whenever the
-/// device is the limit. See `journal/disk-path-cost.md`.
+/// device is the limit. See `journal/decisions/disk-path-cost.md`.
 const MAX_COMPRESSING_BUSY_FRACTION: f32 = 0.8;
 /// A smaller batch would rarely save a block.
 const MIN_COMPRESSED_BYTES: usize = 2 << 10;

@@ -2,7 +2,7 @@
 //!
 //! A checkout passes between the workers of a server up to eight times. Where packet processing
 //! competes for the cores, waking the other thread takes about a millisecond each time. See
-//! `journal/shared-thread.md`.
+//! `journal/decisions/shared-thread.md`.
 
 use std::io;
 use std::os::fd::AsRawFd;

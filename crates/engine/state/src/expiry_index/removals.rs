@@ -1,7 +1,7 @@
 //! The removals from stored runs that an index has deferred.
 //!
 //! Each renewal of a lifetime removes a key from an arbitrary run. A sorted batch of them finds the tree in the
-//! cache, and rebuilds each run once (`journal/expiry-cost.md`).
+//! cache, and rebuilds each run once (`journal/decisions/expiry-cost.md`).
 
 use std::ops::Bound;
 

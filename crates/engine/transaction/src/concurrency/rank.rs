@@ -7,7 +7,7 @@ use stampede_protocol::transaction::Priority;
 use crate::service::reservations::LEASE;
 
 /// The bounds of the period within which writers precede readers. Commits that take more than half of
-/// the maximum form a convoy: see `journal/slow-rounds-collapse-baskets.md`.
+/// the maximum form a convoy: see `journal/bugs/overload/slow-rounds-collapse-baskets.md`.
 const MIN_PERIOD_US: u64 = 1 << 12;
 const MAX_PERIOD_US: u64 = 1 << 19;
 /// The number of intents over which their lifetime is averaged.

@@ -1,7 +1,8 @@
 //! The writes of an intent that holds operations, which its primary keeps from the vote to the commit.
 //!
 //! The locks keep them valid, apart from the lifetimes and the placeholders. They are derived state: without
-//! them, as on a new primary, the commit runs the operations again (`journal/cost-of-a-hold.md`).
+//! them, as on a new primary, the commit runs the operations again
+//! (`journal/decisions/cost-of-a-hold.md`).
 
 use stampede_partition::execution::{Access, Execution, MAX_SMALL_WORK_BYTES, decode_row};
 use stampede_partition::history::CommitStamp;

@@ -1,7 +1,7 @@
 //! The scheduler of a worker: it starts, queues or refuses each request of a client.
 //!
 //! Work that starts finishes in a few round trips, however much is offered. The excess waits here,
-//! where it holds no lock and no timer. See `journal/one-scheduler.md`.
+//! where it holds no lock and no timer. See `journal/decisions/one-scheduler.md`.
 
 pub(super) mod access;
 pub(super) mod class;

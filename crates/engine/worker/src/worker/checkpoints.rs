@@ -1,4 +1,5 @@
-//! A worker's share of a checkpoint cycle, at the pace that the log sets. See `journal/images-outside-the-log.md`.
+//! A worker's share of a checkpoint cycle, at the pace that the log sets. See
+//! `journal/decisions/images-outside-the-log.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,7 +1,8 @@
 //! Spreads a pass over all partitions of a busy worker over its turns.
 //!
 //! A pass over thousands of partitions takes milliseconds. In one turn it would delay every transaction
-//! in flight, and the resulting queue would delay the next ones. See `journal/periodic-stalls.md`.
+//! in flight, and the resulting queue would delay the next ones. See
+//! `journal/decisions/periodic-stalls.md`.
 
 use std::ops::Range;
 use std::time::Duration;

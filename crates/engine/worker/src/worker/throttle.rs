@@ -3,7 +3,7 @@
 //! One read from a socket can ask for gigabytes, so not reading a slow client is not enough. A worker
 //! produces a bounded amount of large results for each connection in each interval, and none while
 //! that connection's output is congested or its worker is behind. Its further requests wait in the
-//! [scheduler](super::admission). See `journal/overload.md`.
+//! [scheduler](super::admission). See `journal/decisions/overload.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

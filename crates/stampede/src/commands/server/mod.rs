@@ -108,11 +108,12 @@ pub struct Arguments {
     disk_timeout_ms: u64,
     /// The shortest loop turn of a worker. Longer turns batch more and add latency
     // 200 saves about a sixth of the CPU time below saturation. It is off because it adds 1 to 2 ms to a checkout.
-    // Turn it on where CPUs are shared or billed: `journal/flush-policy.md`.
+    // Turn it on where CPUs are shared or billed: `journal/decisions/flush-policy.md`.
     #[arg(long, env = "STAMPEDE_MIN_TURN_US", value_name = "US", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=10_000))]
     min_turn_us: u64,
     /// The queueing delay in the network from which the workers of a lightly loaded server share a thread.
-    // On a faster network it saves CPU time, but a burst waits for one core: `journal/shared-thread.md`.
+    // On a faster network it saves CPU time, but a burst waits for one core:
+    // `journal/decisions/shared-thread.md`.
     #[arg(
         long,
         env = "STAMPEDE_MIN_SHARED_THREAD_DELAY_US",
@@ -121,7 +122,8 @@ pub struct Arguments {
     )]
     min_shared_thread_delay_us: u64,
     /// The round trip between servers from which followers send the responses and votes of a primary.
-    // That saves a hop per round. On a faster network it only costs CPU time: `journal/forwarded-outputs.md`.
+    // That saves a hop per round. On a faster network it only costs CPU time:
+    // `journal/decisions/forwarded-outputs.md`.
     #[arg(long, env = "STAMPEDE_MIN_FORWARDING_ROUND_TRIP_US", value_name = "US", default_value_t = Settings::default().min_forwarding_round_trip.as_micros() as u64)]
     min_forwarding_round_trip_us: u64,
     /// Makes a debug build act as a later release, for tests of upgrades

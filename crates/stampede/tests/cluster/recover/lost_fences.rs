@@ -63,7 +63,7 @@ async fn recovery_restores_a_claimed_fence_that_another_partition_has() {
     assert_fences_survive_recovery(4).await;
 }
 
-/// No fix is possible. See `journal/recovery-from-before-a-fence.md`.
+/// No fix is possible. See `journal/bugs/release-0.3.0/recovery-from-before-a-fence.md`.
 #[tokio::test]
 #[should_panic(expected = "a claimed fence is lost")]
 async fn recovery_keeps_a_claimed_fence_that_no_surviving_copy_has() {

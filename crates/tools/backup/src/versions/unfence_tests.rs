@@ -114,7 +114,7 @@ fn continuation_of_a_reopened_log_skips_an_era_with_every_clock() {
     }
 }
 
-/// See `journal/forced-unfence-hid-lost-commits.md`.
+/// See `journal/bugs/release-0.3.0/forced-unfence-hid-lost-commits.md`.
 #[test]
 fn restore_continues_above_a_later_lossy_recovery_and_forced_unfence() {
     let rng = &mut SmallRng::seed_from_u64(1);
@@ -125,7 +125,7 @@ fn restore_continues_above_a_later_lossy_recovery_and_forced_unfence() {
     assert!(successor.last_index > source.last_index, "the restore is below the source");
 }
 
-/// No fix is possible. See `journal/forced-unfence-hid-lost-commits.md`.
+/// No fix is possible. See `journal/bugs/release-0.3.0/forced-unfence-hid-lost-commits.md`.
 #[test]
 #[should_panic(expected = "reuses a version")]
 fn successor_of_a_reopened_source_reuses_no_version_although_the_clocks_are_behind() {
@@ -168,7 +168,7 @@ fn recovery_from_before_forced_unfences_continues_at_the_clock_of_another_partit
     }
 }
 
-/// No fix is possible. See `journal/recovery-from-before-a-fence.md`.
+/// No fix is possible. See `journal/bugs/release-0.3.0/recovery-from-before-a-fence.md`.
 #[test]
 #[should_panic(expected = "below the lost log")]
 fn recovery_continues_above_a_forced_unfence_that_no_surviving_copy_has() {
@@ -179,7 +179,7 @@ fn recovery_continues_above_a_forced_unfence_that_no_surviving_copy_has() {
     assert!(copy.last_index > lost.last_index, "the recovery is below the lost log");
 }
 
-/// No fix is possible. See `journal/forced-unfence-hid-lost-commits.md`.
+/// No fix is possible. See `journal/bugs/release-0.3.0/forced-unfence-hid-lost-commits.md`.
 #[test]
 #[should_panic(expected = "below the reopened successor")]
 fn forced_unfence_continues_above_a_reopened_successor() {

@@ -147,7 +147,7 @@ fn move_finishes_when_the_write_rate_slightly_exceeds_a_low_bandwidth() {
     }
 }
 
-/// See `journal/move-rolls-back-for-large-rows.md`.
+/// See `journal/bugs/release-0.3.0/move-rolls-back-for-large-rows.md`.
 #[test]
 #[should_panic(expected = "did not take over in time")]
 fn move_finishes_when_writes_of_large_rows_exceed_a_low_bandwidth() {

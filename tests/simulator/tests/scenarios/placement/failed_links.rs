@@ -211,7 +211,7 @@ fn drain_finishes_without_a_link_to_the_only_target() {
     }
 }
 
-/// An open bug: see `journal/moves-behind-a-failed-link.md`.
+/// An open bug: see `journal/bugs/placement/moves-behind-a-failed-link.md`.
 #[test]
 #[should_panic(expected = "the drain has not finished")]
 fn drain_finishes_without_a_link_from_a_remaining_primary_to_the_only_target() {

@@ -113,7 +113,8 @@ fn old_copies_elect_no_second_primary_after_a_power_cut_of_all_servers() {
     moved.assert_single_group();
 }
 
-/// Their disks and their input are those of a power cut before the move. See `journal/old-tombstones.md`.
+/// Their disks and their input are those of a power cut before the move. See
+/// `journal/bugs/elections/old-tombstones.md`.
 #[test]
 #[should_panic = "already had the primary"]
 fn old_copies_that_reach_no_member_elect_a_second_primary() {

@@ -2,7 +2,7 @@
 //!
 //! rustls performs the handshake and derives every key, and ring encrypts. The records in between are
 //! framed here, through the interface that rustls has for kernel TLS, so that a worker decrypts in its
-//! read buffer and allocates nothing. See `journal/tls-records.md`.
+//! read buffer and allocates nothing. See `journal/decisions/tls-records.md`.
 
 mod handshake;
 mod records;

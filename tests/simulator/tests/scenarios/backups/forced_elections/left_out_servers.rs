@@ -181,7 +181,8 @@ fn commits_of_left_out_members_stop_the_partition_until_an_operator_chooses() {
     assert_eq!(read_balances(&mut simulation)[0], 2);
 }
 
-/// They receive the same messages as if the two others had failed. See `journal/left-out-servers.md`.
+/// They receive the same messages as if the two others had failed. See
+/// `journal/bugs/release-0.3.0/left-out-servers.md`.
 #[test]
 #[should_panic = "the left-out members have committed"]
 fn members_that_are_cut_off_during_a_recovery_commit_nothing() {

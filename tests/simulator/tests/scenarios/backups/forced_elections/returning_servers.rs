@@ -88,7 +88,7 @@ fn recover_from_deposed_primary() -> Simulation {
 }
 
 /// The survivor's disk would be the same if a follower had acknowledged the entry. See
-/// `journal/recovery-commits-aborted-transaction.md`.
+/// `journal/bugs/elections/recovery-commits-aborted-transaction.md`.
 #[test]
 #[should_panic = "the aborted deposit is committed"]
 fn lossy_recovery_commits_no_transaction_that_was_reported_as_aborted() {

@@ -337,7 +337,7 @@ fn fence_leaves_an_interrupted_promotion_repeatable() {
     assert_eq!(read_balances(&mut pair.standby), [1; 2]);
 }
 
-/// See `journal/lossless-switchover-expired-uuid-keys.md`.
+/// See `journal/bugs/release-0.3.0/lossless-switchover-expired-uuid-keys.md`.
 #[test]
 #[should_panic(expected = "Err(KeyExpired)")]
 fn unused_uuid_key_commits_after_a_lossless_switchover() {
