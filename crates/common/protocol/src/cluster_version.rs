@@ -17,6 +17,8 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(1);
     /// The version of release 0.3.0.
     pub const SECOND: Self = Self(2);
+    /// The version that adds the messages and records of release 0.4.0.
+    pub const THIRD: Self = Self(3);
     /// The version to which tests upgrade. No release supports it.
     pub const TEST: Self = Self(9999);
 }
@@ -39,7 +41,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The range of this release.
-    pub const SUPPORTED: Self = Self { min: ClusterVersion::FIRST, max: ClusterVersion::SECOND };
+    pub const SUPPORTED: Self = Self { min: ClusterVersion::FIRST, max: ClusterVersion::THIRD };
     /// The range of the release to which tests upgrade.
     pub const TEST: Self = Self { min: Self::SUPPORTED.max, max: ClusterVersion::TEST };
 
