@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draw the plot of journal/measurements/figures-of-0.1.0.md from its CSV file. It needs matplotlib."""
+"""Plots the CSV file of journal/measurements/figures-of-0.1.0.md. It needs matplotlib."""
 
 import csv
 from pathlib import Path

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Applies each patch of tests/mutations to a copy of the working tree, and requires its test to fail.
+"""Applies each patch of tests/mutations to a copy of the tree, and requires its test to fail.
 
 A patch starts with a description, a line `Rule: R2`, and a line `Test: ARGUMENTS` with the
 arguments of `cargo test`. See docs/testing.md.
