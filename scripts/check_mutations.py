@@ -1,186 +1,133 @@
 #!/usr/bin/env python3
-"""Applies each patch of tests/mutations to a copy of the tree, and requires its test to fail.
+"""Enables each mutation of tests/mutations in turn, and requires its tests to fail.
 
-A patch starts with a description, a line `Rule: R2`, and a line `Test: ARGUMENTS` with the
-arguments of `cargo test`. See docs/testing.md.
+A mutation is a call of `is_mutated("NAME")` that weakens a safety rule. See docs/testing.md.
 """
 
 import argparse
+import json
 import os
 import re
-import shlex
-import shutil
 import subprocess
 import sys
-from collections.abc import Callable
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
-SCRATCH_DIRECTORY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / "mutations"
 RULES_PAGE = REPOSITORY / "docs" / "architecture.md"
 TEST_TIMEOUT_S = 900
-
-
-class MutationError(Exception):
-    """A mutation was not caught, or could not be tested."""
+TIMEOUT_EXIT_CODE = 124
 
 
 @dataclass(frozen=True)
 class Mutation:
-    """A patch that weakens `rules`, and the arguments of the `cargo test` that must fail."""
+    """A switch that weakens `rules`. Each filter must select a test that then fails."""
+
+    name: str
+    rules: list[str]
+    test_filters: list[str]
+
+
+@dataclass(frozen=True)
+class TestProgram:
+    """A compiled test target, and the directory in which Cargo would run it."""
 
     path: Path
-    rules: list[str]
-    test_arguments: str
+    directory: Path
+    test_names: list[str]
 
 
-def read_mutation(path: Path) -> Mutation:
-    """Parse the header of the patch at `path`."""
-    header = dict(re.findall(r"^(Rule|Test): (.+)$", path.read_text(), re.MULTILINE))
-    if missing_names := {"Rule", "Test"} - header.keys():
-        sys.exit(f"{path} lacks the header lines {sorted(missing_names)}")
-    return Mutation(path, header["Rule"].replace(",", " ").split(), header["Test"])
+def read_mutations() -> list[Mutation]:
+    """Return the mutations of all files. A file's name is the rule that its mutations weaken."""
+    return [
+        Mutation(name, [path.stem, *fields.get("other_rules", [])], fields["tests"])
+        for path in sorted(REPOSITORY.glob("tests/mutations/*.toml"))
+        for name, fields in tomllib.loads(path.read_text()).items()
+    ]
 
 
-def run_command(command: list[str], directory: Path) -> subprocess.CompletedProcess[str]:
-    """Run `command` with a build directory inside `directory`, and capture all of its output."""
-    environment = os.environ | {
-        "CARGO_TARGET_DIR": str(directory / "target"),
-        "CARGO_PROFILE_DEV_DEBUG": "false",
-        "GIT_CEILING_DIRECTORIES": str(SCRATCH_DIRECTORY),
-        "RUST_BACKTRACE": "0",
+def read_output(*command: str | Path) -> str:
+    """Return the standard output of `command`, which must succeed."""
+    return subprocess.check_output(command, cwd=REPOSITORY, text=True)
+
+
+def find_inconsistencies(mutations: list[Mutation]) -> list[str]:
+    """Compare `mutations` with the switches in the source and with the rules of the manual."""
+    source = "".join(path.read_text() for path in REPOSITORY.glob("crates/**/*.rs"))
+    switches = set(re.findall(r'is_mutated\(\s*"([^"]+)"', source))
+    names = {mutation.name for mutation in mutations}
+    rules = set(re.findall(r"^\| (R\d+) \|", RULES_PAGE.read_text(), re.MULTILINE))
+    weakened_rules = {rule for mutation in mutations for rule in mutation.rules}
+    differences = {
+        "is in the source, but not in tests/mutations": switches - names,
+        "is in tests/mutations, but not in the source": names - switches,
+        "has no mutation": rules - weakened_rules,
+        "has a mutation, but is no rule of docs/architecture.md": weakened_rules - rules,
     }
-    return subprocess.run(
-        command,
-        cwd=directory,
-        env=environment,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        check=False,
-    )
+    return [f"{item} {text}" for text, items in differences.items() for item in sorted(items)]
 
 
-def apply_patch(mutation: Mutation, directory: Path, *flags: str) -> None:
-    """Run `git apply` in `directory`. One line of context must match."""
-    result = run_command(["git", "apply", "-C1", *flags, str(mutation.path)], directory)
-    if result.returncode:
-        raise MutationError(f"the patch does not apply\n{result.stdout}")
+def build_test_programs() -> list[TestProgram]:
+    """Build all tests of the workspace once, and list the tests of each program."""
+    output = read_output("cargo", "test", "-q", "--workspace", "--no-run", "--message-format=json")
+    return [
+        TestProgram(
+            Path(artifact["executable"]),
+            Path(artifact["manifest_path"]).parent,
+            re.findall(r"^(\S+): test$", read_output(artifact["executable"], "--list"), re.M),
+        )
+        for artifact in map(json.loads, output.splitlines())
+        if artifact.get("executable") and artifact["profile"]["test"]
+    ]
 
 
-class Checkout:
-    """A copy of the working tree, whose build directory is kept for the next run."""
-
-    def __init__(self, directory: Path, files: dict[str, bytes]) -> None:
-        self._directory = directory
-        self._files = files
-        self._passing_tests: set[str] = set()
-        directory.mkdir(parents=True, exist_ok=True)
-        for child in set(directory.iterdir()) - {directory / "target"}:
-            for path in child.rglob("*"):
-                if path.is_file() and str(path.relative_to(directory)) not in files:
-                    path.unlink()
-
-    def check_baseline(self, mutation: Mutation) -> None:
-        """Require that the test of `mutation` exists, and passes without the patch."""
-        if mutation.test_arguments in self._passing_tests:
-            return
-        self._restore_files()
-        result = self._run_test(mutation)
-        if result.returncode or not re.search(r"test result: ok\. [1-9]", result.stdout):
-            raise MutationError(f"no test passes without the patch\n{result.stdout[-2000:]}")
-        self._passing_tests.add(mutation.test_arguments)
-
-    def check_mutant(self, mutation: Mutation) -> None:
-        """Require that the test fails with the patch, and print the start of its message."""
-        self._restore_files()
-        apply_patch(mutation, self._directory)
-        result = self._run_test(mutation)
-        if result.returncode == 0:
-            raise MutationError(f"it survives cargo test {mutation.test_arguments}")
-        if "test result: FAILED" not in result.stdout:
-            raise MutationError(f"the test did not finish\n{result.stdout[-2000:]}")
-        panic = re.search(r"panicked at .*\n(.{0,120})", result.stdout)
-        print(f"caught {mutation.path.stem}: {panic[1] if panic else ''}", flush=True)
-
-    def _restore_files(self) -> None:
-        """Write only the files that differ, so that Cargo rebuilds only their crates."""
-        for name, content in self._files.items():
-            path = self._directory / name
-            if not path.exists() or path.read_bytes() != content:
-                path.parent.mkdir(parents=True, exist_ok=True)
-                path.write_bytes(content)
-                shutil.copymode(REPOSITORY / name, path)
-
-    def _run_test(self, mutation: Mutation) -> subprocess.CompletedProcess[str]:
-        arguments = shlex.split(mutation.test_arguments)
-        build = run_command(["cargo", "test", "--quiet", "--no-run", *arguments], self._directory)
-        if build.returncode:
-            raise MutationError(f"the build fails\n{build.stdout[-2000:]}")
-        command = ["timeout", str(TEST_TIMEOUT_S), "cargo", "test", *arguments]
-        return run_command(command, self._directory)
-
-
-def read_working_tree() -> dict[str, bytes]:
-    """Return the content of each file that Git does not ignore."""
-    command = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
-    names = run_command(command, REPOSITORY).stdout.split("\0")
-    return {name: path.read_bytes() for name in names if (path := REPOSITORY / name).is_file()}
-
-
-def run_mutations(mutations: list[Mutation], job_count: int) -> int:
-    """Test `mutations` in `job_count` checkouts, and return how many were caught."""
-    files = read_working_tree()
-
-    def run_share(job_index: int) -> int:
-        checkout = Checkout(SCRATCH_DIRECTORY / str(job_index), files)
-        share = filter_passing(mutations[job_index::job_count], checkout.check_baseline)
-        return len(filter_passing(share, checkout.check_mutant))
-
-    with ThreadPoolExecutor(job_count) as executor:
-        return sum(executor.map(run_share, range(job_count)))
-
-
-def filter_passing(mutations: list[Mutation], check: Callable[[Mutation], None]) -> list[Mutation]:
-    """Return the mutations that pass `check`, and print the errors of the others."""
-    passing = []
-    for mutation in mutations:
-        try:
-            check(mutation)
-            passing.append(mutation)
-        except MutationError as error:
-            print(f"FAILED {mutation.path.stem}: {error}", flush=True)
-    return passing
-
-
-def find_rules_without_mutation(mutations: list[Mutation]) -> list[str]:
-    """Return the safety rules of the manual that no patch weakens."""
-    rules = set(re.findall(r"\bR\d+\b", RULES_PAGE.read_text()))
-    return sorted(rules.difference(*(mutation.rules for mutation in mutations)))
+def check_mutation(mutation: Mutation, programs: list[TestProgram]) -> bool:
+    """Return whether each filter of `mutation` selects a test that fails, and print the result."""
+    environment = os.environ | {"STAMPEDE_MUTATION": mutation.name, "RUST_BACKTRACE": "0"}
+    for test_filter in mutation.test_filters:
+        exit_codes = [
+            subprocess.run(
+                ["timeout", str(TEST_TIMEOUT_S), program.path, test_filter],
+                cwd=program.directory,
+                env=environment,
+                capture_output=True,
+            ).returncode
+            for program in programs
+            if any(test_filter in name for name in program.test_names)
+        ]
+        if set(exit_codes) <= {0, TIMEOUT_EXIT_CODE}:
+            reason = f"the exit codes are {exit_codes}" if exit_codes else "it selects no test"
+            print(f"FAILED {mutation.name}: {test_filter} must fail, but {reason}", flush=True)
+            return False
+    print(f"caught {mutation.name}", flush=True)
+    return True
 
 
 def main() -> None:
-    """Exit with 1 unless every selected mutation is caught."""
+    """Exit with 1 unless the lists are consistent, and every selected mutation is caught."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patches", nargs="*", type=Path, help="default: all of tests/mutations/")
-    parser.add_argument("--jobs", type=int, default=1, help="the number of parallel checkouts")
-    parser.add_argument("--dry-run", action="store_true", help="only check that the patches apply")
+    parser.add_argument("names", nargs="*", help="mutations or rules; all by default")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel mutations")
+    parser.add_argument("--dry-run", action="store_true", help="only check the lists")
     arguments = parser.parse_args()
-    paths = arguments.patches or sorted(REPOSITORY.glob("tests/mutations/*.patch"))
-    mutations = [read_mutation(path.resolve()) for path in paths]
-    missing_rules = [] if arguments.patches else find_rules_without_mutation(mutations)
-    if missing_rules:
-        print(f"FAILED: no mutation weakens {', '.join(missing_rules)}")
-
-    applicable = filter_passing(mutations, lambda item: apply_patch(item, REPOSITORY, "--check"))
+    mutations = read_mutations()
+    problems = find_inconsistencies(mutations)
+    if selection := set(arguments.names):
+        known_names = {name for item in mutations for name in (item.name, *item.rules)}
+        problems += [f"{name} is no mutation or rule" for name in sorted(selection - known_names)]
+        mutations = [item for item in mutations if selection & {item.name, *item.rules}]
+    for problem in problems:
+        print(f"FAILED: {problem}")
     if arguments.dry_run:
-        passed_count, verb = len(applicable), "apply"
-    else:
-        passed_count, verb = run_mutations(applicable, arguments.jobs), "were caught"
-    print(f"{passed_count} of {len(mutations)} mutations {verb}")
-    sys.exit(1 if missing_rules or passed_count < len(mutations) else 0)
+        sys.exit(bool(problems))
+
+    programs = build_test_programs()
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = list(executor.map(lambda item: check_mutation(item, programs), mutations))
+    print(f"{sum(results)} of {len(results)} mutations were caught")
+    sys.exit(bool(problems) or not all(results))
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use stampede_mutation::is_mutated;
 
 use crate::encoding::{read_varint, write_varint};
 
@@ -127,7 +128,11 @@ impl Lineage {
     pub fn to_next(self, random_bits: u32) -> Option<Self> {
         let generation_size = 1 << Self::RANDOM_BIT_COUNT;
         let first = (self.get_generation() + 1).checked_mul(generation_size)?;
-        Some(Self(first + random_bits % generation_size))
+        Some(Self(if is_mutated("lineage-not-random") {
+            first
+        } else {
+            first + random_bits % generation_size
+        }))
     }
 
     /// Returns whether two recoveries that knew nothing of each other started this lineage and `other`.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stampede_mutation::is_mutated;
 
 use crate::frame::{decode, read_trailing_field};
 use crate::handshake::AccessLevel;
@@ -48,7 +49,9 @@ impl ReaderRecord {
         members: &[Incarnation],
     ) -> bool {
         (self.processes.iter().rev())
-            .take_while(|(process, _)| members.binary_search(process).is_ok())
+            .take_while(|(process, _)| {
+                members.binary_search(process).is_ok() || is_mutated("successor-lists-any-cut")
+            })
             .any(|&(_, start)| start <= timestamp)
     }
 

@@ -1,6 +1,7 @@
 //! The members of a partition, and quorum arithmetic over them.
 
 use serde::{Deserialize, Serialize};
+use stampede_mutation::is_mutated;
 
 use crate::id::{Incarnation, ServerId};
 use crate::limits::REPLICA_COUNT;
@@ -62,7 +63,9 @@ impl Configuration {
         get_values: impl Fn(Member) -> [u64; COUNT],
     ) -> [u64; COUNT] {
         let mut quorum_values = [u64::MAX; COUNT];
-        for voters in std::iter::once(&self.voters).chain(&self.next_voters) {
+        let next_voters =
+            self.next_voters.as_ref().filter(|_| !is_mutated("joint-quorum-of-old-members"));
+        for voters in std::iter::once(&self.voters).chain(next_voters) {
             let [first, second, third] =
                 [get_values(voters[0]), get_values(voters[1]), get_values(voters[2])];
             for (index, value) in quorum_values.iter_mut().enumerate() {

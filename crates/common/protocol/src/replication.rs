@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 
 use crate::commit::CommitClock;
 use crate::comparison::ComparisonMessage;
@@ -208,7 +209,9 @@ impl ElectionKind {
     /// Returns whether the process `voter` may take part (R6).
     pub fn is_addressed_to(&self, voter: Member) -> bool {
         match self {
-            Self::Restart(voters) => voters.contains(&voter),
+            Self::Restart(voters) => {
+                voters.contains(&voter) || is_mutated("restart-election-names-no-process")
+            }
             Self::PreVote | Self::Ordinary => true,
         }
     }

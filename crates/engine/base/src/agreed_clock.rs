@@ -12,6 +12,7 @@ mod tests;
 use std::iter::repeat_n;
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::wall_clock::{ClockErrors, WallClockReading};
@@ -169,7 +170,8 @@ impl AgreedClock {
     pub fn get_unix_time(&self, now: Timestamp, settings: &Settings) -> Duration {
         match self.agreement {
             Some(Agreement { median_us, fallback_us, .. })
-                if is_far(self.get_host_offset(now), median_us, settings) =>
+                if is_far(self.get_host_offset(now), median_us, settings)
+                    && !is_mutated("contradicted-clock-is-used") =>
             {
                 Duration::from_micros(now.0.saturating_add_signed(fallback_us))
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use stampede_mutation::is_mutated;
 use stampede_protocol::commit::CommitClock;
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::GrowthLimit;
@@ -175,7 +176,8 @@ impl Turn {
     /// Like [`Self::try_expose_clock`], for the commits up to `timestamp`.
     #[inline]
     pub fn try_expose(&self, timestamp: CommitTimestamp) -> bool {
-        self.hidden_timestamp.is_none_or(|hidden| timestamp < hidden)
+        self.hidden_timestamp
+            .is_none_or(|hidden| timestamp < hidden || is_mutated("read-reveals-a-feed-commit"))
             && self.cuts.try_expose(timestamp, self.now)
     }
 

@@ -1,6 +1,7 @@
 //! The follower's side of a shared round (R18).
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::membership::Member;
 use stampede_protocol::round::{BatchAcknowledgement, BatchId};
@@ -34,7 +35,12 @@ impl BatchReceipt {
     /// Creates a receipt without any part.
     #[inline]
     pub fn new(context: &Context<'_>) -> Self {
-        let synced_batch = context.shared.disk.report.sequence;
+        let disk = &context.shared.disk;
+        let synced_batch = if is_mutated("unsynced-part-counts") {
+            disk.batch.sequence
+        } else {
+            disk.report.sequence
+        };
         Self { synced_batch, durable_mask: 0, rejected_mask: 0, unsynced_masks: SmallVec::new() }
     }
 
@@ -82,7 +88,8 @@ impl BatchReceipt {
             );
         };
         if self.durable_mask | self.rejected_mask != 0 {
-            send(self.synced_batch, self.durable_mask, self.rejected_mask);
+            let disk_batch = if is_mutated("unsynced-part-counts") { 0 } else { self.synced_batch };
+            send(disk_batch, self.durable_mask, self.rejected_mask);
         }
         self.unsynced_masks.sort_unstable();
         for (disk_batch, mask) in self.unsynced_masks {

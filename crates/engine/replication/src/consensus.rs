@@ -1,5 +1,6 @@
 //! The role of a replica, and the epochs and votes that change it (R3, R6, R19).
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition};
 use stampede_protocol::image::ImageEnd;
 use stampede_protocol::limits::REPLICA_COUNT;
@@ -179,7 +180,9 @@ impl Consensus {
         copy: &mut LocalCopy,
         context: &mut Context<'_>,
     ) -> Option<&mut Follower> {
-        if epoch < copy.get_epoch() {
+        let is_obeyed_anyway = is_mutated("obey-lower-lineage")
+            && epoch.get_lineage() < copy.get_epoch().get_lineage();
+        if epoch < copy.get_epoch() && !is_obeyed_anyway {
             return None;
         }
         self.timer.last_primary_contact = context.turn.now;
@@ -254,7 +257,10 @@ impl Consensus {
             matches!(request.kind, ElectionKind::Restart(_)) || request.last.index == 0;
         let restart_delay = context.shared.ceiling.compute_restart_delay(context.turn, is_pre_vote);
         // A forced election has no pre-vote that waits for the ceiling (R69). Its command repeats the request.
-        if needs_ceiling && !restart_delay.is_zero() {
+        if needs_ceiling
+            && !restart_delay.is_zero()
+            && !is_mutated("forced-vote-ignores-its-ceiling")
+        {
             return;
         }
         let pre_vote = is_pre_vote.then(|| self.decide_pre_vote(candidate, request, copy, context));
@@ -263,7 +269,7 @@ impl Consensus {
             None => self.decide_vote(candidate, request, copy, context),
         };
         let mut clock = context.turn.commit_clock;
-        if needs_ceiling {
+        if needs_ceiling && !is_mutated("restart-without-ceiling") {
             clock.close_through(context.shared.ceiling.replayed);
         }
         let vote = ReplicationMessage::Vote(Vote {
@@ -283,6 +289,12 @@ impl Consensus {
         if is_pre_vote {
             // It promises nothing, so it does not wait for unsynced entries.
             copy.send_after_hard_state_sync(candidate.server, &message, context);
+        } else if is_mutated("vote-before-sync") {
+            context.outbox.send(
+                stampede_transport::Destination::Server(candidate.server),
+                copy.get_partition(),
+                &message,
+            );
         } else {
             copy.records.send_after_sync(candidate.server, &message, context);
         }
@@ -322,7 +334,9 @@ impl Consensus {
         copy: &mut LocalCopy,
         context: &mut Context<'_>,
     ) {
-        context.turn.commit_clock.merge_clock(vote.clock);
+        if !is_mutated("election-without-clock") {
+            context.turn.commit_clock.merge_clock(vote.clock);
+        }
         if voter == context.turn.member && !vote.is_pre_vote && vote.epoch == copy.get_epoch() {
             self.timer.is_vote_unsynced = false;
             copy.vote_sync_time = context.turn.now;
@@ -364,11 +378,17 @@ impl Consensus {
             return;
         }
         if candidate.kind == ElectionKind::PreVote {
-            candidate.record_restart_delay(vote, context.turn);
+            if !is_mutated("candidate-ignores-the-ceilings") {
+                candidate.record_restart_delay(vote, context.turn);
+            }
             // A new process first gives its peers time to name the witnesses (R36).
             let witness_time =
                 self.timer.last_primary_contact + context.turn.settings.failure_timeout;
-            let restart_time = witness_time.max(candidate.ceiling_expiry);
+            let restart_time = if is_mutated("restart-election-before-routes") {
+                candidate.ceiling_expiry
+            } else {
+                witness_time.max(candidate.ceiling_expiry)
+            };
             match candidate.find_winnable_kind() {
                 Some(ElectionKind::Restart(_)) if context.turn.now < restart_time => {
                     self.timer.deadline = restart_time;
@@ -478,6 +498,11 @@ impl Consensus {
         }
         let mut primary = Box::new(Primary::new(copy, context));
         if let Purpose::Recovery(election) = purpose {
+            let configuration = if is_mutated("recovery-replaces-configuration") {
+                Configuration::new(configuration.voters)
+            } else {
+                configuration
+            };
             primary.append_recovery_barrier(&election, configuration, copy, context);
         } else if let Purpose::Promotion(first_index, mutations) = purpose {
             append_promotion_barrier(
@@ -526,7 +551,7 @@ impl Consensus {
         if !copy.log.has_copy() {
             // The unloaded copy may be from an old disk, so it must not stay unconfirmed (R5).
             self.step_down(copy, context);
-        } else if copy.has_current_lineage() {
+        } else if copy.has_current_lineage() || is_mutated("campaign-in-higher-lineage") {
             self.request_votes(Candidate::new(ElectionKind::PreVote, copy), copy, context);
         } else {
             context.record_mark(Mark::ReplicaOfLowerLineageFenced);

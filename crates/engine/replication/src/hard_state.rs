@@ -1,9 +1,10 @@
 //! The state that elections depend on, and that is durable before anyone learns of it (R3).
 
 use serde::{Deserialize, Serialize};
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::{Epoch, LogPosition};
 use stampede_protocol::membership::Member;
-use stampede_protocol::replication::VoteRequest;
+use stampede_protocol::replication::{ElectionKind, VoteRequest};
 
 /// The epoch and the vote of a replica. Its encoding is part of the on-disk format.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -27,7 +28,9 @@ impl HardState {
     /// Returns whether a replica whose log ends at `last` may grant `request` of `candidate`.
     pub fn can_vote(&self, candidate: Member, request: &VoteRequest, last: LogPosition) -> bool {
         request.epoch == self.epoch
-            && self.vote.is_none_or(|vote| vote == candidate)
+            && (self.vote.is_none_or(|vote| vote == candidate)
+                || is_mutated("recovery-votes-not-exclusive")
+                    && matches!(request.kind, ElectionKind::Restart(_)))
             && request.last >= last
     }
 }

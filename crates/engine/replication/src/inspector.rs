@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::membership::Member;
 use stampede_protocol::mutation::Space;
@@ -62,6 +63,7 @@ impl<'a> ReplicaInspector<'a> {
             *index <= copy.log.get_applied_index() && committed.has_member(self.view.turn.member)
         });
         is_joined && copy.has_current_lineage() && !copy.comparator.is_diverged()
+            || is_mutated("old-disk-answers-stale-reads")
     }
 
     /// Returns the follower's estimate of the clock against which rows expire.

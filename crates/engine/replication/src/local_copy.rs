@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::{ImageAction, ImageEnd, ImagePart, ImageRequest};
@@ -172,7 +173,11 @@ impl LocalCopy {
         SentPart {
             partition: self.get_partition(),
             acknowledgement: Acknowledgement { epoch: self.get_epoch(), round, index },
-            disk_batch: self.records.get_last_batch(),
+            disk_batch: if is_mutated("unsynced-primary-counts") {
+                0
+            } else {
+                self.records.get_last_batch()
+            },
             needs_every_answer: true,
         }
     }
@@ -216,7 +221,8 @@ impl LocalCopy {
         // The `index` of a superseded lineage may exceed those of the current one. The route would then
         // outrank every route that the primary publishes in `epoch`.
         let epoch = self.get_epoch();
-        let is_superseded = self.log.get_last_position().epoch.get_lineage() < epoch.get_lineage();
+        let is_superseded = self.log.get_last_position().epoch.get_lineage() < epoch.get_lineage()
+            && !is_mutated("superseded-route-outranks-primary");
         let version = LogPosition { epoch, index: if is_superseded { 0 } else { index } };
         Route { version, primary, replicas: configuration.iterate_servers().collect() }
     }
@@ -272,7 +278,12 @@ impl LocalCopy {
         {
             prefetch_all(run.bytes);
             byte_count += run.bytes.len();
-            self.state.apply_entries(run.iterate_data());
+            if is_mutated("follower-applies-other-versions") {
+                self.state
+                    .apply_entries(run.iterate_data().map(|(_, data)| (run.last_index, data)));
+            } else {
+                self.state.apply_entries(run.iterate_data());
+            }
             self.comparator.handle_applied_index(run.last_index, &mut self.state);
         }
         self.log.get_applied_index() < commit_index
@@ -294,7 +305,11 @@ impl LocalCopy {
     pub(crate) fn undo_uncommitted(&mut self, context: &mut Context<'_>) {
         let commit_index = self.log.get_commit_index();
         self.comparator.cancel_comparison(&mut self.state);
-        if self.state.undo_entries(commit_index) {
+        if self.state.undo_entries(if is_mutated("deposed-primary-keeps-writes") {
+            LogIndex::MAX
+        } else {
+            commit_index
+        }) {
             context.record_mark(Mark::UncommittedWriteUndone);
         }
         self.log.record_undo();
@@ -360,8 +375,9 @@ impl LocalCopy {
     /// that the replica must keep.
     pub(crate) fn is_image_stale(&self, end: LogPosition, start_epoch: Epoch) -> bool {
         // The image may be that of a restore which a later primary has abandoned.
-        let is_superseded =
-            self.log.get_last_position().epoch > start_epoch && !self.log.has_position(end);
+        let is_superseded = self.log.get_last_position().epoch > start_epoch
+            && !self.log.has_position(end)
+            && !is_mutated("abandoned-image-replaces-entries");
         // This also makes a tombstone reject the images from before its removal (R4).
         self.has_current_lineage() && (is_superseded || end < self.log.get_commit_position())
     }
@@ -371,7 +387,8 @@ impl LocalCopy {
         let Some((state, writer)) = self.receiver.take_image() else { return };
         context.record_mark(Mark::ImageInstalled);
         self.install_image(state, end, context);
-        self.comparator.is_duplicate = context.cluster.cluster_version >= ClusterVersion::SECOND;
+        self.comparator.is_duplicate = context.cluster.cluster_version >= ClusterVersion::SECOND
+            && !is_mutated("duplicate-outvotes-a-copy");
         self.switch_to_image(
             writer,
             &DiskRecord::Image(ImagePart::End(*end)),

@@ -1,5 +1,6 @@
 //! What one replica writes to the server's write-ahead log, and the messages that wait for it.
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::frame::FrameBody;
 use stampede_protocol::id::{LogIndex, LogPosition, PartitionId, ServerId};
 
@@ -94,7 +95,9 @@ impl RecordWriter {
 
         context: &mut Context<'_>,
     ) {
-        context.repeat_ceiling(self.partition);
+        if !is_mutated("checkpoint-without-ceiling") {
+            context.repeat_ceiling(self.partition);
+        }
         let disk = &mut context.shared.disk;
         self.written_index = 0;
         self.write_entries(log, index, log.get_last_index(), disk);

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
@@ -234,7 +235,9 @@ impl Replica {
         let has_later_commits = log_end.is_some_and(|(last, timestamp)| {
             history.is_outlived_by(timestamp) && !self.copy.is_continuation_of(last)
         });
-        if history.can_replace(recovery) && !has_later_commits {
+        let can_replace = history.can_replace(recovery)
+            || is_mutated("higher-lineage-replaces-any-copy") && recovery.lineage < lineage;
+        if can_replace && (!has_later_commits || is_mutated("left-out-commits-are-discarded")) {
             let answer = ReplicationMessage::RecoverySuperseded { recovery, lineage };
             return context.send_message(server, partition, answer);
         }

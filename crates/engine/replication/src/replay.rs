@@ -1,5 +1,6 @@
 //! Rebuilds a replica from its disk records after a restart.
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::frame::{FrameError, decode};
 use stampede_protocol::id::{LogIndex, LogPosition};
 use stampede_protocol::image::ImagePart;
@@ -135,7 +136,9 @@ impl ReplicaReplay {
     pub fn finish_replay(Replica { consensus, copy }: &mut Replica, context: &mut Context<'_>) {
         let partition = copy.get_partition();
         // An old disk has a tombstone from before any number of later memberships (R5).
-        copy.hard_state.is_no_state |= !copy.log.has_copy() && !copy.is_unloaded();
+        copy.hard_state.is_no_state |= !copy.log.has_copy()
+            && !copy.is_unloaded()
+            && !is_mutated("replayed-tombstone-has-state");
         copy.clock.estimates = context
             .shared
             .disk

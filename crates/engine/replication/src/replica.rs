@@ -1,6 +1,7 @@
 //! One replica as its worker sees it: the entry points for messages, commands and timers.
 
 use stampede_base::prefetch::Depth;
+use stampede_mutation::is_mutated;
 use stampede_protocol::comparison::{ComparisonId, ComparisonStatus};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::forwarding::Attachment;
@@ -332,12 +333,19 @@ impl Replica {
         context: &mut Context<'_>,
     ) -> Option<AcceptedAttachment> {
         let LocalCopy { log, records, .. } = &self.copy;
-        let is_accepted = attachment.forwarder == context.turn.member.incarnation
-            && attachment.position.epoch == self.get_epoch()
+        let is_accepted = (attachment.forwarder == context.turn.member.incarnation
+            || is_mutated("forwarding-by-other-incarnation"))
+            && (attachment.position.epoch == self.get_epoch()
+                || is_mutated("forwarding-after-rejection"))
             && log.has_copy()
-            && log.has_position(attachment.position);
+            && (log.has_position(attachment.position)
+                || is_mutated("forwarding-before-barrier")
+                    && log.get_last_position().epoch < self.get_epoch()
+                    && log.get_last_index() + 1 == attachment.position.index);
         is_accepted.then(|| {
-            context.turn.commit_clock.merge_clock(attachment.clock.unwrap_or_default());
+            if !is_mutated("attachment-without-clock") {
+                context.turn.commit_clock.merge_clock(attachment.clock.unwrap_or_default());
+            }
             let disk_batch =
                 records.get_last_batch().max(context.renew_ceiling(records.get_partition()));
             AcceptedAttachment::new(sender, attachment, disk_batch)
@@ -355,7 +363,9 @@ impl Replica {
         context: &mut Context<'_>,
     ) -> bool {
         let Some(primary) = self.consensus.get_primary_mut() else { return false };
-        if acknowledgement.epoch != self.copy.get_epoch() {
+        if acknowledgement.epoch != self.copy.get_epoch()
+            && !is_mutated("acknowledgement-without-epoch")
+        {
             return false;
         }
         if is_durable_here {
@@ -723,7 +733,8 @@ impl Replica {
         // may then add a member without a copy, which would block a restart election (R6).
         let is_overtaken = position.epoch == copy.get_epoch()
             && !copy.hard_state.is_no_state
-            && consensus.get_follower_mut().is_some_and(|follower| follower.round > round as u32);
+            && consensus.get_follower_mut().is_some_and(|follower| follower.round > round as u32)
+            && !is_mutated("overtaken-notice-deletes-copy");
         let configuration_index = configuration_index.unwrap_or(position.index);
         if member == context.turn.member
             && !is_overtaken
@@ -748,7 +759,14 @@ impl Replica {
         consensus.step_down(copy, context);
         consensus.timer.deadline = Timestamp::NEVER;
         copy.cancel_fetch(context);
-        copy.write_tombstone(position, context);
+        copy.write_tombstone(
+            if is_mutated("tombstone-without-position") {
+                LogPosition::default()
+            } else {
+                position
+            },
+            context,
+        );
         copy.set_hard_state(HardState { is_no_state: false, ..copy.hard_state }, context);
     }
 

@@ -10,6 +10,7 @@
 
 use std::ops::Bound;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::LogIndex;
@@ -158,6 +159,9 @@ pub(crate) fn append_promotion_barrier(
         create_record(RECOVERY_GROUP, history.as_deref()),
         create_record(RESTORE_GROUP, Some(&stream_id)),
     ];
+    if is_mutated("promotion-is-no-restore") {
+        records.pop();
+    }
     records.extend(std::iter::from_fn(|| Mutation::read(&mut mutations)));
     primary.append_skipping_barrier(first_index, &records, configuration, copy, context);
 }

@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::image::CLOCK_GROUP;
@@ -64,6 +65,7 @@ impl ImageReader {
         let (mut chunks, mut bytes) = (VecDeque::new(), Vec::new());
         let timestamp = (state.get_max_timestamp() > CommitTimestamp::ZERO)
             .then(|| (commit_index, LogRecord::Timestamp(state.get_max_timestamp())));
+        let intents = intents.filter(|_| !is_mutated("image-without-intents"));
         for (index, record) in intents.chain(decisions).chain(timestamp) {
             bytes.clear();
             record.write(&mut bytes);

@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::encoding::{append_bytes, read_varint, write_varint};
 use stampede_protocol::frame::{decode_next, encode};
@@ -242,7 +243,9 @@ impl Decision {
             output.extend_from_slice(&REPORT_MARK.0.to_le_bytes());
             encode(output, condition);
         }
-        if self.bindings.0.is_some() {
+        if self.bindings.0.is_some()
+            && (self.intents.is_empty() || !is_mutated("decision-without-bindings"))
+        {
             output.extend_from_slice(&BINDINGS_MARK.0.to_le_bytes());
             encode(output, &self.bindings);
         }

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::RowRef;
 use stampede_protocol::encoding::ShortBuffer;
 use stampede_protocol::id::LogIndex;
@@ -257,7 +258,8 @@ impl Stores {
             if row.get_record().version <= pass_start_version {
                 row.set_mark();
             }
-            let record = Some(row.get_record()).filter(|record| record.version < index)?;
+            let record = Some(row.get_record())
+                .filter(|record| record.version < index || is_mutated("addition-applied-twice"))?;
             undo.save_record(index, Space::Rows, access.key, Some(record));
             let stored = StoredRow::decode(record.value).ok()?;
             let mut header_length = record.value.len() - stored.row.len();

@@ -1,5 +1,6 @@
 //! Logs writes to rows, with their timestamps and expiry times, and records them for reads and feeds.
 
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, Execution};
 use stampede_partition::feed::{RecordBuilder, locate_commit, select_data_loss_index};
 use stampede_partition::history::{CommitStamp, Effect, RowChange, RowHistory};
@@ -120,8 +121,11 @@ pub(crate) fn write_intent_changes(
 /// Adds the deletion of the overdue row `key` to the open entry, with a timestamp of its own. The `updates`
 /// of its `on_expire` share that timestamp.
 pub(crate) fn write_expiry(context: &mut Context, key: Key, updates: Option<&Execution>) {
-    let (stamp, deletion) =
+    let (mut stamp, deletion) =
         (context.issue_stamp(), AccessRecord { kind: AccessKind::Delete, key, body: &[] });
+    if is_mutated("expiry-without-timestamp") {
+        stamp.timestamp = Default::default();
+    }
     let (mut entry, mut recorder) = open_changes(context, stamp, None, None);
     entry.write_accesses(
         |output| deletion.write(output),

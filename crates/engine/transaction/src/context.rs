@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, Execution};
 use stampede_partition::feed::RecordBuilder;
 use stampede_partition::history::{CommitStamp, HistoryView, RowHistory, TooOld};
@@ -86,7 +87,9 @@ impl Context<'_> {
     pub fn close_through(&mut self, timestamp: CommitTimestamp) {
         self.messenger.turn.commit_clock.close_through(timestamp);
         // Two disks must hold the promise. A follower waits for its own before it acknowledges the round.
-        if timestamp > self.messenger.turn.durable_ceiling {
+        if timestamp > self.messenger.turn.durable_ceiling
+            && !is_mutated("primary-closes-above-ceiling")
+        {
             self.primary.open_entry().write_timestamp(timestamp);
             self.finish_entry();
         }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use stampede_base::{Pressure, Turn};
+use stampede_mutation::is_mutated;
 use stampede_partition::feed::RecordBuilder;
 use stampede_partition::history::RowHistory;
 use stampede_protocol::admin::status::InDoubtRow;
@@ -176,7 +177,9 @@ impl Engine {
         context.finish_entry();
         context.service.attach_timestamp = context.issue_timestamp();
         participant.recover_intents(&mut context);
-        feeds::end_sharing(&mut context);
+        if !is_mutated("recovered-addition-shares-its-row") {
+            feeds::end_sharing(&mut context);
+        }
         coordinator.attach_home(&mut context);
         run_timers(&mut context);
     }
@@ -371,7 +374,15 @@ impl Engine {
     ) {
         let (coordinator, participant, mut context) = self.split_roles(partition);
         let context = &mut context;
-        context.messenger.turn.commit_clock.raise_to(message.timestamp);
+        let is_clock_ignored = match message.body {
+            CommitBody::Prepared { .. } => is_mutated("commit-timestamp-ignores-votes"),
+            CommitBody::Commit(_) => is_mutated("commit-without-clock"),
+            CommitBody::Abort => is_mutated("release-without-clock"),
+            _ => false,
+        };
+        if !is_clock_ignored {
+            context.messenger.turn.commit_clock.raise_to(message.timestamp);
+        }
         if relay.hop_count > 0 {
             let Messenger { peers, turn, .. } = &mut context.messenger;
             peers.record_relayed_message(relay.server, turn.now, &turn.settings);
@@ -497,7 +508,9 @@ fn run_timers(context: &mut Context) {
                 Timer::Scheduler => interactive::check_scheduler(context),
                 Timer::LogLeases => log_readers::expire_leases(context),
                 // A standby and its fenced source change nothing by themselves (R61, R63).
-                _ if context.service.passive_role.is_some() => {}
+                _ if context.service.passive_role.is_some_and(|role| {
+                    role == PassiveRole::Fenced || !is_mutated("standby-expires-rows")
+                }) => {}
                 Timer::Expiry => expiry::sweep_overdue_rows(context),
                 Timer::KeyExpiry => expiry::sweep_overdue_keys(context),
                 Timer::Outcomes => outcomes::advance_floor(context),

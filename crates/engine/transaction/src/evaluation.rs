@@ -3,6 +3,7 @@
 mod overdue_ranges;
 
 use stampede_base::output_budget::{settle_result, try_reserve_result};
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{
     Access, Execution, MAX_OVERDUE_ROW_COUNT, Mode, Source, decode_row,
 };
@@ -94,7 +95,9 @@ pub(crate) fn evaluate_operations<'a>(
         }
         let verdict = context.locks.test_execution(execution, requester);
         context.charge_execution(execution);
-        if verdict != Verdict::Free {
+        let is_ignored = is_mutated("failure-ignores-intents") && result.is_err()
+            || is_mutated("local-transaction-ignores-locks") && requester.rank == Rank::default();
+        if verdict != Verdict::Free && !is_ignored {
             context.statistics.counters.wait_count += u64::from(requester.rank != Rank::default());
             let blocked = Evaluation::Blocked { is_stalled: verdict == Verdict::Stalled };
             let error = find_contended_check(context, execution, operations, requester);
@@ -143,7 +146,9 @@ fn attach_returned_rows<'a>(
     let reader = Requester { partition: context.service.partition, ..Requester::default() };
     let needs_locks = execution.has_ordered_failure() && requester.keeps_locks;
     let is_final = |sort_key| {
-        let read = Access::new(Key { group, sort_key }, rows.hash_group(group), Mode::Read);
+        let mode =
+            if is_mutated("returned-row-beside-additions") { Mode::Guard } else { Mode::Read };
+        let read = Access::new(Key { group, sort_key }, rows.hash_group(group), mode);
         // If it passed an older waiter, each wound would be followed by the same intent.
         context.locks.is_row_free(&read, &reader)
             && (!needs_locks || context.locks.can_take_lock(&read, requester))

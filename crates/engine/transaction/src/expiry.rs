@@ -6,6 +6,7 @@ mod prefetch;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, Mode, decode_row};
 use stampede_partition::metadata::{CLOCK_GROUP, delete_record, write_metadata};
 use stampede_protocol::RowRef;
@@ -264,7 +265,9 @@ pub(crate) fn delete_overdue_row(
     blocked: &mut BlockedExpiries,
 ) -> bool {
     if is_key_group(key.group) {
-        apply_due_steps(context);
+        if !is_mutated("key-deleted-above-floor") {
+            apply_due_steps(context);
+        }
         delete_overdue_key(context, key);
     } else if let Some(record) = context.primary.get_state().get_store(Space::Rows).get(key)
         // A row without an expiry time is one that an `on_expire` has created again.

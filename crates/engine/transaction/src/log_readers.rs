@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_partition::metadata::{
     LOG_READERS_GROUP, ReaderName, delete_record, read_metadata, to_key, write_metadata,
 };
@@ -88,7 +89,10 @@ pub(crate) fn handle_log_read(
         adopt_min_timestamp(context, request.min_timestamp).ok();
     }
     let clock = context.issue_timestamp();
-    let resolved_timestamp = context.resolve_timestamp();
+    let mut resolved_timestamp = context.resolve_timestamp();
+    if is_mutated("cut-ignores-pending-intents") {
+        resolved_timestamp = resolved_timestamp.max(clock);
+    }
     let turn = &context.messenger.turn;
     let cluster_version = context.messenger.view.cluster_version;
     let cuts = turn.cuts.update(|barrier| {

@@ -1,6 +1,7 @@
 //! Everything that leaves a primary. The type of an output decides whether it is held under R2.
 
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::client::ResponseBody;
 use stampede_protocol::commit::{
     AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare, ReadMessage,
@@ -256,7 +257,12 @@ impl<'a> Messenger<'a> {
                 CommitBody::Commit(intent)
             }
             GatedMessage::Oversized { result_bytes } => CommitBody::Oversized { result_bytes },
-            GatedMessage::Aborted => CommitBody::Abort,
+            GatedMessage::Aborted => {
+                if is_mutated("inquiry-answer-without-clock") {
+                    timestamp = Default::default();
+                }
+                CommitBody::Abort
+            }
             GatedMessage::Read(message) => CommitBody::Read(message),
             GatedMessage::Inquire(intent_index) => CommitBody::Inquire(intent_index),
             GatedMessage::Acknowledge => CommitBody::Acknowledge,

@@ -5,6 +5,7 @@
 mod fragments;
 
 use serde::Deserialize;
+use stampede_mutation::is_mutated;
 use stampede_partition::feed::iterate_current_cursors;
 use stampede_partition::metadata::{ROLE_GROUP, SEEN_GENERATION_GROUP, read_metadata, to_key};
 use stampede_partition::standby::{ImportEntry, create_invalid_error, replay, staging};
@@ -179,7 +180,9 @@ fn run_request(
     context.policies.budget.charge_work(entry.write_to_log(&mut context.primary));
     if role.to_passive_role() != context.service.passive_role {
         context.service.passive_role = role.to_passive_role();
-        context.service.role_change = Some(Box::new(RoleChange::RestartService));
+        if !is_mutated("fence-keeps-attempts") {
+            context.service.role_change = Some(Box::new(RoleChange::RestartService));
+        }
         Timer::ALL.into_iter().for_each(|timer| context.service.advance_timer(timer, context.now));
     }
     let state = context.primary.get_state();
@@ -373,7 +376,9 @@ fn prepare_opening(
     let promotion =
         Promotion { source: standby.claim.source, cut, is_lossless, is_complete: false };
     put_metadata(to_key(ROLE_GROUP), &encode_role(&Role::Promoted(promotion)));
-    for (group, value) in metadata.encode_records(is_lossless) {
+    for (group, value) in
+        metadata.encode_records(is_lossless || is_mutated("promotion-assumes-a-fenced-source"))
+    {
         put_metadata(to_key(group), &value);
     }
     if client_generation > standby.client_generation {

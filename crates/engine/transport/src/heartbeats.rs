@@ -8,6 +8,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use stampede_base::Settings;
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
@@ -127,7 +128,10 @@ impl<C> HeartbeatMonitor<C> {
             }
         }
         for (server, link) in &mut self.links {
-            if !has_hung_worker && receivers.contains(server) {
+            if !has_hung_worker
+                && receivers.contains(server)
+                && !is_mutated("long-turn-without-heartbeats")
+            {
                 io.send_heartbeat(&mut link.connection);
             }
         }

@@ -4,6 +4,7 @@
 
 use std::time::{Duration, Instant};
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::{OperationResult, Transaction};
 
@@ -127,7 +128,9 @@ impl Call {
         while let Some(policy) = &mut self.policy {
             if !policy.needs_key() {
                 // A pause between these two statements must shorten the timeout.
-                self.started_at = self.client.get_runtime().read_clock();
+                if !is_mutated("resend-timeout-counts-from-call-start") {
+                    self.started_at = self.client.get_runtime().read_clock();
+                }
                 self.options = policy.get_options();
                 break;
             }
@@ -180,8 +183,15 @@ impl Call {
             policy.record_status(&status);
         }
         let code = match error.code {
-            _ if error.is_transient && policy.can_settle() => ErrorCode::Unavailable,
-            _ if policy.is_in_doubt() => ErrorCode::FunctionFailed,
+            _ if error.is_transient
+                && policy.can_settle()
+                && !is_mutated("function-error-hides-earlier-commit") =>
+            {
+                ErrorCode::Unavailable
+            }
+            _ if policy.is_in_doubt() && !is_mutated("function-error-hides-earlier-commit") => {
+                ErrorCode::FunctionFailed
+            }
             Some(code) => code,
             None => return Ok(CallStep::FunctionFailed),
         };

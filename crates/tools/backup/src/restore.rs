@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::{Client, Target};
+use stampede_mutation::is_mutated;
 use stampede_partition::snapshot::Snapshot;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
@@ -305,7 +306,8 @@ fn encode_image(
             parts.push(part.drain(..record_offset).collect());
         }
     };
-    let (space, mut metadata_records) = (Space::Metadata, metadata.encode_records(false));
+    let (space, mut metadata_records) =
+        (Space::Metadata, metadata.encode_records(is_mutated("restore-assumes-a-fenced-source")));
     metadata_records.push(encode_record(SEEN_GENERATION_GROUP, &generation));
     let groups = Vec::from_iter(metadata_records.iter().map(|(group, _)| *group));
     (snapshot.iterate_records())

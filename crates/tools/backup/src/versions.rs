@@ -21,6 +21,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
+use stampede_mutation::is_mutated;
 use stampede_protocol::feed::MIN_DATA_LOSS_INDEX_GAP;
 use stampede_protocol::id::{ClusterId, LogIndex};
 use stampede_protocol::recovery::{ForcedQuorum, RestoreMetadata};
@@ -183,8 +184,13 @@ pub fn choose_first_index(
         && known_index <= read_version_clock(version_clock_offset, backup_time);
     let age_us =
         to_clock_us(unix_time + MAX_BACKUP_CLOCK_SKEW).wrapping_sub(to_clock_us(backup_time));
-    let base_index =
-        known_index.saturating_add(if is_below_clock { 0 } else { age_us % MAX_BACKUP_AGE_US });
+    let base_index = known_index.saturating_add(
+        if is_below_clock && !is_mutated("older-backup-continues-higher") {
+            0
+        } else {
+            age_us % MAX_BACKUP_AGE_US
+        },
+    );
     let skipped_count = RESTORE_SKIPPED_COUNT + rng.random_range(0..MAX_CLOCK_JITTER_US);
     base_index.max(read_version_clock(min_offset, unix_time)).saturating_add(skipped_count)
 }

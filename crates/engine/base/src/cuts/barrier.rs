@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::consistency::MAX_CLIENT_LEAD;
 use stampede_protocol::cut::{
     Cut, CutNotice, CutStep, MemberDigest, PROBE_DURATION_NS, find_probe_index,
@@ -391,6 +392,7 @@ impl CutBarrier {
     fn schedule_cut(&mut self, cut: CommitTimestamp, timestamp: CommitTimestamp, time: Timestamp) {
         self.exposure_limit = cut;
         let distance = Duration::from_micros((cut.0 - timestamp.0).div_ceil(1000));
+        let distance = if is_mutated("cut-ahead-of-the-clock") { distance / 2 } else { distance };
         self.close_deadline = self.close_deadline.max(time + distance);
     }
 
@@ -473,6 +475,7 @@ impl CutBarrier {
         };
         if self.quorum_digest == Some(digest)
             || self.configurations.values().flatten().all(has_quorum)
+            || is_mutated("cut-without-quorum")
         {
             (record.digest, self.quorum_digest) = (Some(digest), Some(digest));
             notices.push(CutNotice { timestamp, step: CutStep::Sealed(digest) });
@@ -489,7 +492,11 @@ impl CutBarrier {
         if record.digest == Some(digest)
             && timestamp > self.status.certified.timestamp
             && record.seals.len() >= record.members.len()
-            && record.members.iter().all(|&member| record.seals.contains(&(member, digest)))
+            && record.members.iter().all(|&member| {
+                record.seals.contains(&(member, digest))
+                    || is_mutated("cut-with-different-members")
+                        && record.seals.iter().any(|seal| seal.0 == member)
+            })
         {
             self.status.certified = Cut { timestamp, members: digest };
             self.status.uncertified_since = None;

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::admin::status::RowName;
 use stampede_protocol::encoding::{ShortBuffer, is_same_name, replace_varint};
 use stampede_protocol::error::Error;
@@ -166,7 +167,9 @@ impl<'a> Access<'a> {
 
     /// Returns whether it shares its row with other additions, although its record is an after-image.
     pub fn is_addition_logged_as_put(&self) -> bool {
-        self.logs_after_image && self.mode == Mode::Add
+        self.logs_after_image
+            && self.mode == Mode::Add
+            && !is_mutated("large-addition-recorded-as-put")
     }
 
     /// Returns the expiry time of the row that the transaction writes.
@@ -299,7 +302,11 @@ impl<'a> Access<'a> {
         is_intent: bool,
     ) {
         let mut remainder = row;
-        let max_bytes = if is_intent { usize::MAX } else { MAX_ESCROW_ROW_BYTES };
+        let max_bytes = if is_intent && !is_mutated("rerun-depends-on-row-length") {
+            usize::MAX
+        } else {
+            MAX_ESCROW_ROW_BYTES
+        };
         let mut is_shared =
             self.mode == Mode::Add && (1..=max_bytes).contains(&row.as_bytes().len());
         let mut changes = operation.iterate_changes();

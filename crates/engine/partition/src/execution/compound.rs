@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::limits::{MAX_ROW_BYTES, PLACEHOLDER_BYTES};
 use stampede_protocol::operation::write_bound_on_expire;
@@ -67,6 +68,9 @@ impl<'a> Execution<'a> {
                 self.add_work(WORK_BYTES_PER_OPERATION);
                 self.examined_bytes += operation.bytes.len();
                 source.check_examined_bytes(self.examined_bytes)?;
+                if is_mutated("choice-unguarded") {
+                    self.accesses.truncate(self.current_index);
+                }
                 continue;
             }
             if operation.is_first_of() {

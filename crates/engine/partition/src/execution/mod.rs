@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::idempotency::is_key_group;
@@ -278,7 +279,8 @@ impl<'a> Execution<'a> {
     /// Makes an [ordered failure](Self::has_ordered_failure) depend on the whole row `key`, which it has tested.
     pub fn require_whole_row(&mut self, key: Key<'a>, hash: GroupHash) {
         self.select_row(key, hash);
-        self.accesses[self.current_index].mode = Mode::Read;
+        self.accesses[self.current_index].mode =
+            if is_mutated("failed-vote-only-guards-its-row") { Mode::Guard } else { Mode::Read };
     }
 
     /// Gives the existing rows that an intent replaces its index as their version, which is then known
@@ -525,6 +527,7 @@ impl<'a> Execution<'a> {
         // Whether a `first_of` has changed the failed row depends on the other rows of its group (R41).
         if self.has_failed
             && executed.any(|other| other.is_first_of() && other.group == operation.group)
+            && (operation.is_first_of() || !is_mutated("failure-ignores-earlier-choice"))
         {
             self.accesses.retain(|access| access.key.group == operation.group);
         } else if self.has_failed {

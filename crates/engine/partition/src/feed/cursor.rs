@@ -6,6 +6,7 @@ use crate::metadata::write_record;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::feed::{
     ChangePosition, FeedDefinition, FeedId, FeedStatus, FencingToken, Receipt,
 };
@@ -216,7 +217,9 @@ impl FeedCursor {
             receipt.total_lost_count.wrapping_sub(compute_receipt_offset(recovery_index));
         let lost_count = (lost_count <= self.lost_count).then_some(lost_count);
         if (self.acknowledged_position..=end).contains(&receipt.position)
-            && (lost_count.is_some() || self.has_change(state, queue_ends, receipt.position))
+            && (lost_count.is_some()
+                || self.has_change(state, queue_ends, receipt.position)
+                || is_mutated("foreign-receipt-acknowledges-changes"))
         {
             self.acknowledged_position = receipt.position;
         }

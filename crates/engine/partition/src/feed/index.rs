@@ -12,6 +12,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use stampede_base::prefetch::Lookups;
 use stampede_base::{HashIndex, KeyHash};
+use stampede_mutation::is_mutated;
 use stampede_protocol::feed::{ChangeKind, ChangePosition};
 use stampede_protocol::mutation::Space;
 use stampede_state::{PartitionState, Term};
@@ -364,7 +365,12 @@ impl ChangeIndex {
                 _ => find_rank(&row.sorted, position),
             };
             previous_change = Some((row_key, rank));
-            let (location, applied_location) = (row.sorted[rank].1, row.applied[rank]);
+            let location = row.sorted[rank].1;
+            let applied_location = if is_mutated("feed-versions-in-timestamp-order") {
+                location
+            } else {
+                row.applied[rank]
+            };
             let record = location.read_record(state);
             let StoredChange { kind, version, terms, .. } = record.read_change(location.offset);
             let (cached_position, mut bytes) = match row.cached_row.take() {

@@ -1,5 +1,6 @@
 //! Reads the next changes of a feed, up to the partition's resolved timestamp (R27).
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::encoding::{append_bytes, write_slice, write_varint};
 use stampede_protocol::feed::{
     ChangeKind, ChangePage, ChangePosition, MAX_CHANGE_PAGE_BYTES, Receipt,
@@ -120,7 +121,9 @@ impl FeedCursor {
     ) -> ResolvedPage {
         let first_intent = self.find_first_intent(context.primary.get_state());
         let clock = context.latest_timestamp;
-        let mut resolved_timestamp = first_intent.map_or(clock, |(_, vote)| vote);
+        let mut resolved_timestamp = first_intent
+            .filter(|_| !is_mutated("feed-passes-pending-addition"))
+            .map_or(clock, |(_, vote)| vote);
         let data_loss_index = select_data_loss_index(
             context.primary.get_state(),
             context.data_loss_index,

@@ -10,6 +10,7 @@ use std::ops::Range;
 use crate::history::{add_to_field, decode_stored_row};
 use smallvec::SmallVec;
 use stampede_base::prefetch::Lookups;
+use stampede_mutation::is_mutated;
 use stampede_protocol::feed::{ChangeKind, ChangePosition};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
@@ -167,7 +168,9 @@ fn compute_row<'a>(
     let mut applied = Cow::Borrowed(sorted);
     if !sorted.is_sorted() {
         // Versions follow the order of application, so that they ascend and the last one is current.
-        applied.to_mut().sort();
+        if !is_mutated("feed-versions-in-timestamp-order") {
+            applied.to_mut().sort();
+        }
         let versions = Vec::from_iter(applied.iter().map(|&index| changes[index].version));
         sorted.iter().zip(versions).for_each(|(&index, version)| changes[index].version = version);
     }

@@ -2,6 +2,7 @@
 
 use crate::execution::{Access, Mode};
 use crate::history::RowChange;
+use stampede_mutation::is_mutated;
 use stampede_protocol::error::Error;
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::id::LogIndex;
@@ -86,7 +87,9 @@ impl FeedSlot {
     pub fn has_write(&self, accesses: &[Access]) -> bool {
         self.is_some()
             && accesses.iter().any(|access| {
-                (access.mode == Mode::Add || access.is_write()) && self.has_group(access.key.group)
+                (access.mode == Mode::Add
+                    || access.is_write() && !is_mutated("feed-orders-only-additions"))
+                    && self.has_group(access.key.group)
             })
     }
 

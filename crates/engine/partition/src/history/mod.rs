@@ -13,6 +13,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::encoding::is_same_name;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{LogIndex, PartitionId};
@@ -211,11 +212,14 @@ impl<'a> Rollback<'a> {
     }
 
     #[inline]
-    fn build_row(&self, read_current: impl FnOnce() -> Option<Record<'a>>) -> RowAt {
+    fn build_row(&self, read_current: impl Fn() -> Option<Record<'a>>) -> RowAt {
         let Some(version_index) = self.excluded_count.checked_sub(1) else { return RowAt::Current };
         let base = self.replaced_value.or_else(|| Some(read_current()?.value));
         let Some(base @ [_, ..]) = base else { return RowAt::Absent };
-        let version = Some(self.previous_versions[version_index]);
+        let mut version = Some(self.previous_versions[version_index]);
+        if is_mutated("past-row-has-current-version") {
+            version = version.max(read_current().map(|record| record.version));
+        }
         let stored = StoredRow { version, ..decode_stored_row(base) };
         let mut value = Vec::with_capacity(stored.get_encoded_length());
         stored.encode(&mut value);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::history::RowAt;
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::time::CommitTimestamp;
@@ -49,7 +50,9 @@ impl<'a, 'context> PendingRows<'a, 'context> {
         min_timestamp: CommitTimestamp,
     ) -> Option<RowAt> {
         let intent = self.first_intents.get(&[key.group, key.sort_key]).copied();
-        let Some((_, vote)) = intent.filter(|&(index, _)| index < version) else {
+        let Some((_, vote)) = intent
+            .filter(|&(index, _)| index < version && !is_mutated("scan-reads-mixed-additions"))
+        else {
             return Some(RowAt::Current);
         };
         let history = self.context.open_history(vote).ok().filter(|_| vote >= min_timestamp)?;

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use crate::execution::Mode;
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::validate_logged_operations;
@@ -75,7 +76,7 @@ impl Snapshot {
             });
             match (decode_log_record(record.mutation)?, &mut commit) {
                 (LogRecord::Timestamp(timestamp), _) => {
-                    commit = (timestamp <= cut)
+                    commit = (timestamp <= cut && !is_mutated("cut-omits-late-commits"))
                         .then(|| LateCommit { timestamp, ..LateCommit::default() });
                 }
                 (LogRecord::Access(access), Some(commit)) => access.write(&mut commit.accesses),
@@ -116,7 +117,7 @@ impl Snapshot {
             index,
             self.read_clock_ms()?,
             None,
-            |access| access.mode == Mode::Add,
+            |access| access.mode == Mode::Add && !is_mutated("late-addition-keeps-its-after-image"),
         )?;
         let additions = BTreeMap::from_iter(
             AccessRecord::iterate(&additions).map(|access| (copy_key(access.key), access)),

@@ -5,6 +5,7 @@
 
 use crate::feed::Feeds;
 use crate::metadata::{CLOCK_GROUP, to_key};
+use stampede_mutation::is_mutated;
 use stampede_protocol::feed::CHANGE_GROUP_PREFIX;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
@@ -65,8 +66,12 @@ impl Snapshot {
                 .write(output);
         }
         self.apply_log_record(0, LogRecord::Timestamp(cut))?;
-        self.apply_log(suffix, cut)?;
-        self.settle_with_feeds(&Default::default(), &[], Feeds::load(state, 0), Some(state))?;
+        if !is_mutated("promotion-omits-late-commits") {
+            self.apply_log(suffix, cut)?;
+        }
+        let whole_state =
+            Some(state).filter(|_| !is_mutated("promotion-reruns-scans-on-its-excerpt"));
+        self.settle_with_feeds(&Default::default(), &[], Feeds::load(state, 0), whole_state)?;
         let is_result = |&VersionedMutation { mutation, .. }: &VersionedMutation| {
             mutation.space != Space::Metadata || mutation.group.starts_with(CHANGE_GROUP_PREFIX)
         };

@@ -20,6 +20,7 @@ use crate::metadata::{
     LOG_READERS_GROUP, ROLE_GROUP, ReaderName, is_valid_outcome_record, to_key,
 };
 use crate::scan::{ScanOrders, compute_ttl_ms};
+use stampede_mutation::is_mutated;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::feed::FeedStatus;
@@ -421,7 +422,9 @@ fn execute_intent(
     if let Some(bindings) = bindings.filter(|_| execution.has_placeholders()) {
         execution.bind_placeholders(bindings);
     }
-    execution.encode_additions_as_deltas();
+    if !is_mutated("late-addition-is-a-put") {
+        execution.encode_additions_as_deltas();
+    }
     execution
         .get_accesses()
         .iter()

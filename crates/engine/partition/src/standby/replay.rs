@@ -11,6 +11,7 @@ use crate::metadata::{
     ROLE_GROUP,
 };
 use crate::snapshot::{Snapshot, SnapshotError, find_cut_offset};
+use stampede_mutation::is_mutated;
 use stampede_protocol::client::SOURCE_CLUSTERS_GROUP;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId};
@@ -70,7 +71,9 @@ pub fn apply_prefix(
         return Ok(());
     }
     let records = read_entries(state, segment.offsets.start..segment.cut_offset, STEP_BYTES);
-    let prefix_bytes = find_cut_offset(&records, cut).unwrap_or(records.len());
+    let prefix_bytes = find_cut_offset(&records, cut)
+        .filter(|_| !is_mutated("standby-applies-beyond-the-cut"))
+        .unwrap_or(records.len());
     let imported_bytes = import_records(state, &records[..prefix_bytes], entry)
         .ok_or_else(|| create_invalid_error(SnapshotError::Invalid(Space::Intents)))?;
     segment.offsets.start += imported_bytes as u64;

@@ -6,6 +6,7 @@
 use std::ops::{Bound, Range};
 
 use crate::snapshot::decode_log_record;
+use stampede_mutation::is_mutated;
 use stampede_protocol::error::Error;
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use stampede_protocol::standby::{CaptureProgress, Segment, Stage, StandbyState};
@@ -42,7 +43,7 @@ pub fn append_part(
             progress_offset: offset,
             cut_offset: offset,
             cuts: None,
-            needs_reset: true,
+            needs_reset: !is_mutated("standby-image-keeps-old-rows"),
         });
     }
     if !stage.records.is_empty() {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::recovery::ForcedElection;
@@ -106,7 +107,7 @@ impl Candidate {
         for &server in &witnesses {
             context.send_message(server, partition, self.create_request());
         }
-        !witnesses.is_empty()
+        !witnesses.is_empty() && !is_mutated("restart-election-without-witnesses")
     }
 
     fn create_request(&self) -> ReplicationMessage {
@@ -132,7 +133,9 @@ impl Candidate {
         if is_relevant {
             self.grants.retain(|(other, _)| other.server != voter.server);
             // In a handover the voter has compared its log with the old primary's, not with this one.
-            if vote.is_granted && vote.last <= self.last {
+            if vote.is_granted
+                && (vote.last <= self.last || is_mutated("vote-counts-for-shorter-log"))
+            {
                 self.grants.push((voter, vote.is_no_state));
                 self.has_unpaused_voter |= !vote.may_be_left_out;
                 self.has_all_other_grants = self.configuration.iterate_servers().all(|server| {
@@ -177,7 +180,11 @@ impl Candidate {
     /// Returns the kind of election that the grants of a pre-vote would win, if any.
     pub fn find_winnable_kind(&self) -> Option<ElectionKind> {
         // If only paused members answer, an operator may have recovered the partition from a silent one.
-        if self.has_member_quorum() && (self.has_unpaused_voter || self.has_all_other_grants) {
+        if self.has_member_quorum()
+            && (self.has_unpaused_voter
+                || self.has_all_other_grants
+                || is_mutated("paused-members-elect-alone"))
+        {
             return Some(ElectionKind::Ordinary);
         }
         let voters = self.grants.iter().map(|(voter, _)| *voter);
@@ -188,10 +195,13 @@ impl Candidate {
     pub fn find_result(&self, candidate: Member) -> Option<Configuration> {
         let is_won = match (&self.kind, &self.purpose) {
             (ElectionKind::PreVote, _) => false,
+            (_, Purpose::Restore(_)) if is_mutated("restore-without-vote") => true,
             (ElectionKind::Ordinary, _) => {
                 return self.has_member_quorum().then_some(self.configuration);
             }
-            (ElectionKind::Restart(_), Purpose::Recovery(_)) => self.has_disk_quorum(),
+            (ElectionKind::Restart(_), Purpose::Recovery(_)) => {
+                self.has_disk_quorum() || is_mutated("recovery-without-vote")
+            }
             (ElectionKind::Restart(_), _) => self.has_all_servers(),
         };
         is_won.then(|| self.rename_members(candidate))
@@ -199,19 +209,35 @@ impl Candidate {
 
     /// Returns whether a quorum of the processes that the configuration names granted (R3).
     fn has_member_quorum(&self) -> bool {
-        self.configuration
-            .has_quorum(|member| self.grants.iter().any(|(voter, _)| *voter == member))
+        self.configuration.has_quorum(|member| {
+            self.grants.iter().any(|(voter, _)| {
+                *voter == member
+                    || is_mutated("vote-without-incarnation") && voter.server == member.server
+            })
+        })
     }
 
     /// Returns whether every server granted, all with state (R6). Two of them then hold each commit
     /// and each later configuration, so one old disk hides neither.
     fn has_all_servers(&self) -> bool {
         self.configuration.iterate_servers().all(|server| self.has_grant_with_state(server))
+            || is_mutated("restart-election-by-majority") && self.has_disk_quorum()
+            || is_mutated("restart-election-with-no-state-voter")
+                && self.configuration.iterate_servers().count() == self.grants.len()
     }
 
     /// Returns whether a quorum of the servers granted, all with state (R19).
     fn has_disk_quorum(&self) -> bool {
-        self.configuration.has_quorum(|member| self.has_grant_with_state(member.server))
+        let configuration = if is_mutated("recovery-with-one-half") {
+            Configuration::new(self.configuration.voters)
+        } else {
+            self.configuration
+        };
+        configuration.has_quorum(|member| {
+            self.has_grant_with_state(member.server)
+                || is_mutated("recovery-with-no-state-voter")
+                    && self.grants.iter().any(|(voter, _)| voter.server == member.server)
+        })
     }
 
     fn has_grant_with_state(&self, server: ServerId) -> bool {

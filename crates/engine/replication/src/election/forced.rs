@@ -1,5 +1,6 @@
 //! The elections that an operator forces when the replicas cannot hold one themselves (R7, R19).
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::{Lineage, LogIndex, LogPosition};
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
@@ -44,7 +45,14 @@ pub fn create_forced_candidate(
             create_lineage_candidate(*lineage, *voters, copy)?
         }
     };
-    Ok(Candidate { purpose: Purpose::Recovery(Box::new(request)), ..election })
+    let first_index = if is_mutated("recovery-reuses-versions") { 0 } else { request.first_index };
+    let last = if is_mutated("recovery-without-log-comparison") {
+        LogPosition { epoch: election.epoch, index: 0 }
+    } else {
+        election.last
+    };
+    let purpose = Purpose::Recovery(Box::new(ForcedElection { first_index, ..request }));
+    Ok(Candidate { purpose, last, ..election })
 }
 
 /// Returns the first candidate of `lineage`. Its voters store the lineage before any log has an

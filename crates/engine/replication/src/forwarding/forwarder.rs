@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::forwarding::{Attachment, ForwardingMessage, Recipient, iterate_outputs};
 use stampede_protocol::id::{LogPosition, PartitionId, ServerId};
 use stampede_protocol::membership::Member;
@@ -35,7 +36,8 @@ impl AcceptedAttachment {
             worker_index: attachment.worker_index,
             id: attachment.id,
             position: attachment.position,
-            is_durable_on_primary: attachment.is_durable,
+            is_durable_on_primary: attachment.is_durable
+                || is_mutated("forwarding-with-unsynced-primary"),
             disk_batch,
             is_expiring: false,
             outputs: attachment.outputs.to_vec(),
@@ -94,7 +96,8 @@ impl OutputForwarder {
         for mut attachment in self.unreported.remove(&partition).unwrap_or_default() {
             // In another epoch, the same index may hold another entry.
             attachment.is_durable_on_primary = attachment.primary == primary
-                && attachment.position.epoch == durable.epoch
+                && (attachment.position.epoch == durable.epoch
+                    || is_mutated("forwarding-report-without-epoch"))
                 && attachment.position.index <= durable.index;
             self.add_attachment(partition, attachment);
         }

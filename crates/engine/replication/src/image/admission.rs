@@ -1,5 +1,6 @@
 //! Starts a queued fetch once the server has the memory for its image.
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
 
 use crate::coverage_marks::Mark;
@@ -88,7 +89,11 @@ impl Replica {
                 && !(is_only_in_memory && is_within_limit(required_bytes))
             {
                 context.record_mark(Mark::OutdatedCopyUnloaded);
-                copy.delete_copy(copy.log.get_last_position(), context);
+                if is_mutated("unloaded-copy-leaves-the-disk") {
+                    copy.write_tombstone(copy.log.get_last_position(), context);
+                } else {
+                    copy.delete_copy(copy.log.get_last_position(), context);
+                }
                 copy.unloaded_bytes = Some(old_bytes);
                 return FetchAdmission::Deferred;
             }

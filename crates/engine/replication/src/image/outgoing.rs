@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::image::{ImageEnd, ImagePart};
 use stampede_state::{ImageReader, PartitionState, write_image_changes};
@@ -172,7 +173,7 @@ impl OutgoingImage {
     fn read_changes(&mut self, source: ImageSource<'_>, max_index: LogIndex) -> ImagePart<'_> {
         self.changes.clear();
         let run = source.log.get_run(self.index, max_index);
-        for (index, data) in run.iterate_data() {
+        for (index, data) in run.iterate_data().filter(|_| !is_mutated("image-skips-changes")) {
             write_image_changes(index, data, &mut self.changes);
         }
         self.index = run.last_index;
@@ -186,8 +187,12 @@ impl OutgoingImage {
             source.state.find_last_write(source.log.get_stable_index()).unwrap_or(0);
         if self.reader.read_chunk(source.state, &mut self.chunk, chunk_bytes) {
             self.stage = Stage::Ending;
-            self.queued_parts =
-                self.reader.read_reverts(source.state, source.log.get_stable_index(), chunk_bytes);
+            let stable_index = if is_mutated("image-without-reverts") {
+                LogIndex::MAX
+            } else {
+                source.log.get_stable_index()
+            };
+            self.queued_parts = self.reader.read_reverts(source.state, stable_index, chunk_bytes);
         }
     }
 }

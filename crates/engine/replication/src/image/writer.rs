@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use stampede_base::{ImageChunk, ImageEvent, ImageSwitch};
+use stampede_mutation::is_mutated;
 use stampede_protocol::frame::FrameBody;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::image::ImagePart;
@@ -69,7 +70,9 @@ impl ImageWriter {
         }
         let record_offset = disk.batch.records.len();
         for chunk in disk.unsynced_chunks.iter().filter(|chunk| chunk.image_id == image_id) {
-            disk.batch.records.extend_from_slice(&chunk.records);
+            if !is_mutated("switch-omits-unsynced-chunks") {
+                disk.batch.records.extend_from_slice(&chunk.records);
+            }
             chunk_count -= 1;
         }
         disk.unsynced_chunks.retain(|chunk| chunk.image_id != image_id);

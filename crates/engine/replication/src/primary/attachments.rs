@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::forwarding::{FORWARDABLE_FLAG, Recipient};
 use stampede_protocol::frame::Frame;
 use stampede_protocol::id::{LogIndex, LogPosition, PartitionId};
@@ -44,7 +45,11 @@ impl AttachedRounds {
         context: &mut Context<'_>,
     ) {
         // The last entry is at or after the barrier, and at or after each output's point of execution.
-        let position = copy.log.get_last_position();
+        let position = if is_mutated("forwarding-after-short-append") {
+            copy.log.get_commit_position()
+        } else {
+            copy.log.get_last_position()
+        };
         let is_reported =
             context.shared.disk.check_durability(&copy.describe_round(0, position.index));
         let sender = &mut context.shared.attachments;
@@ -87,7 +92,9 @@ pub fn select_forwarder(
     context: &Context<'_>,
 ) -> Option<Member> {
     let (configuration, primary) = (log.expect_configuration(), context.turn.member);
-    if configuration.next_voters.is_some() || !configuration.voters.contains(&primary) {
+    if configuration.next_voters.is_some() && !is_mutated("forwarding-in-joint-configuration")
+        || !configuration.voters.contains(&primary) && !is_mutated("forwarding-by-non-member")
+    {
         return None;
     }
     let is_ready = |member: &Member| {
@@ -102,6 +109,10 @@ pub fn select_forwarder(
             server.0.wrapping_sub(primary.server.0),
         )
     };
+    if is_mutated("forwarding-by-learner") {
+        let followers = tracker.followers.iter().filter_map(|follower| follower.get_member());
+        return followers.filter(is_ready).min_by_key(get_rank);
+    }
     configuration.voters.into_iter().filter(is_ready).min_by_key(get_rank)
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use stampede_base::{ByteQueue, Trace};
+use stampede_mutation::is_mutated;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::frame::{Frame, FrameBody};
 use stampede_protocol::id::{LogIndex, PartitionId};
@@ -97,7 +98,10 @@ impl OutputGate {
     #[inline]
     pub fn release_outputs(&mut self, quorum: Quorum, context: &mut Context<'_>) {
         self.outputs.drain_while(
-            |output| quorum.has_reached(output.condition),
+            |output| {
+                quorum.has_reached(output.condition)
+                    || is_mutated("output-before-commit") && quorum.round >= output.condition.round
+            },
             |HeldOutput { destination, partition, delivery, is_attached, .. }, bytes| {
                 let frame = Frame { partition, bytes };
                 self.response_count -= usize::from(matches!(destination, Destination::Client(_)));

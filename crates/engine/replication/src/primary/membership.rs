@@ -1,6 +1,7 @@
 //! Replacing a member, or a restarted server's former process, through a joint configuration (R4, R5).
 
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::comparison::{ComparisonId, ComparisonOutcome, ComparisonStatus};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::limits::REPLICA_COUNT;
@@ -349,7 +350,10 @@ impl Replacement {
         // A member that copies an image has no state to compare, and the move then only relocates one copy.
         let is_only_relocated = learner.get_copy_source() == Some(self.removed)
             && tracker.followers.iter().any(|follower| follower.get_image().is_some());
-        if is_only_relocated || !self.can_compare(copy, tracker, view) {
+        if is_only_relocated
+            || !self.can_compare(copy, tracker, view)
+            || is_mutated("move-skips-its-comparison") && learner.get_copy_source().is_some()
+        {
             return None;
         }
         let Some((id, _)) = self.verification.filter(|&(_, count)| count == image_count) else {

@@ -17,6 +17,7 @@ mod tracker;
 use std::cmp::Reverse;
 
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::client::{NOTIFICATION_ID, ResponseBody};
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::FrameBody;
@@ -677,7 +678,9 @@ impl Primary {
     #[inline]
     fn get_output_condition(&self, log: &ReplicatedLog) -> Quorum {
         let index = log.get_last_index() + u64::from(log.is_entry_open());
-        Quorum { index, round: self.schedule.get_round() + 1 }
+        let round =
+            if is_mutated("read-without-quorum-round") { 0 } else { self.schedule.get_round() + 1 };
+        Quorum { index, round }
     }
 
     #[inline(always)]
@@ -695,6 +698,7 @@ impl Primary {
             message,
         );
         if delivery != Delivery::Deferred {
+            self.is_steady &= !is_mutated("read-without-quorum-round");
             self.schedule.request_round();
         }
     }
@@ -704,7 +708,7 @@ impl Primary {
     fn finish_round(&mut self, copy: &LocalCopy, context: &mut Context<'_>) {
         if (context.shared.attachments.is_enabled()
             || !self.is_steady && self.is_awaiting_barrier())
-            && context.turn.try_expose_clock()
+            && (is_mutated("forwarding-above-open-cut") || context.turn.try_expose_clock())
         {
             self.gate.attach_outputs(&self.tracker, copy, context);
         }
@@ -726,7 +730,9 @@ impl Primary {
     fn handle_responses(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         let quorum =
             self.tracker.compute_quorum(copy.log.expect_configuration(), context.turn.member);
-        if quorum.index >= self.barrier_index {
+        if quorum.index >= self.barrier_index
+            || is_mutated("commit-without-barrier") && quorum.index > 0
+        {
             self.commit_entries(quorum, copy, context);
         }
         // One configuration is uncommitted at most (R4).

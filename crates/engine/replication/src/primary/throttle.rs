@@ -1,5 +1,6 @@
 //! Limits the writes of a partition to what the learner of a move can catch up with (R56).
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::LogIndex;
 
 use super::progress::Progress;
@@ -41,6 +42,6 @@ impl WriteThrottle {
         if lag_bytes == 0 && learner.get_image().is_none() {
             self.credit_bytes = 0;
         }
-        self.credit_bytes < 0
+        self.credit_bytes < 0 && !is_mutated("throttle-refuses-nothing")
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::commit::CommitClock;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::replication::{Acknowledgement, Append};
@@ -136,9 +137,19 @@ impl BatchSender {
     ) {
         let BatchAcknowledgement { id, incarnation, accepted_mask, rejected_mask } =
             *acknowledgement;
+        if is_mutated("acknowledgement-covers-lost-batch") {
+            let is_missing = |&(receiver, mask): &(ServerId, u64)| receiver == server && mask != 0;
+            (self.slots.iter())
+                .filter(|batch| {
+                    batch.sequence < id.sequence && batch.pending_masks.iter().any(is_missing)
+                })
+                .for_each(|batch| accepted.extend(&batch.parts));
+        }
         let Some(batch) = self.slots.get_mut(id.slot as usize) else { return };
         // An earlier process of this server has used the same slots and sequence numbers.
-        let is_named = incarnation == turn.member.incarnation && batch.sequence == id.sequence;
+        let is_named = (incarnation == turn.member.incarnation
+            || is_mutated("acknowledgement-without-incarnation"))
+            && (batch.sequence == id.sequence || is_mutated("acknowledgement-trusts-slot"));
         if !is_named || !batch.is_pending() {
             return;
         }
@@ -147,6 +158,9 @@ impl BatchSender {
             return;
         };
         let mut mask = accepted_mask & *pending_mask;
+        if is_mutated("rejected-part-counts") {
+            mask |= rejected_mask & *pending_mask;
+        }
         *pending_mask &= !(accepted_mask | rejected_mask);
         let mut completed_mask = 0;
         while mask != 0 {

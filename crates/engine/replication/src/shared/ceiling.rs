@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
@@ -56,6 +57,9 @@ impl ClockCeiling {
         if is_pre_vote {
             clock = clock.max(CommitTimestamp::from_unix_time(turn.unix_time));
         }
+        if is_mutated("restart-before-the-ceiling") {
+            return Duration::ZERO;
+        }
         let lead = Duration::from_nanos(self.replayed.0.saturating_sub(clock.0));
         lead.min(*self.replayed_expiry.get_or_insert(turn.now + CEILING_LEAD) - turn.now)
     }
@@ -84,7 +88,11 @@ impl ClockCeiling {
             self.renewal_threshold = closed + CEILING_LEAD / 2;
             self.logged = self.write_ceiling(closed, partition, disk);
         }
-        if closed <= self.durable { 0 } else { self.logged.1 }
+        if closed <= self.durable || is_mutated("acknowledgement-above-ceiling") {
+            0
+        } else {
+            self.logged.1
+        }
     }
 
     /// Logs a ceiling that is at least every earlier one. Returns it with its disk batch.

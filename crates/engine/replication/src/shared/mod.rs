@@ -10,6 +10,7 @@ pub mod uptime;
 use std::collections::VecDeque;
 
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
@@ -89,7 +90,12 @@ impl SharedResources {
     ) -> Timestamp {
         turn.durable_ceiling = self.ceiling.update_durable(&self.disk);
         self.batches.finish_turn(turn.now, outbox);
-        self.forwarder.send_outputs(self.disk.report.sequence, &self.clients, outbox);
+        let synced_batch = if is_mutated("forwarding-with-unsynced-follower") {
+            self.disk.batch.sequence
+        } else {
+            self.disk.report.sequence
+        };
+        self.forwarder.send_outputs(synced_batch, &self.clients, outbox);
         self.forwarder.expire_attachments(turn.now);
         self.attachments.update_decision(turn, peers);
         self.attachments.finish_turn(turn, outbox)

@@ -10,6 +10,7 @@
 //! applied ones, but if all are equal, they leave the same row. The read serializes at that instant.
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::FieldClaim;
 use stampede_protocol::encoding::is_same_name;
 
@@ -42,7 +43,12 @@ impl LatestAddition {
     fn matches_fields(&self, fields: &[FieldClaim]) -> bool {
         let mut deltas = self.deltas.iter();
         iterate_deltas(fields).all(|(field, delta)| {
-            deltas.next().is_some_and(|last| last.1 == delta && is_same_name(&last.0, field))
+            deltas.next().is_some_and(|last| {
+                (last.1 == delta
+                    || is_mutated("passive-read-among-different-additions")
+                        && last.1.signum() == delta.signum())
+                    && is_same_name(&last.0, field)
+            })
         }) && deltas.next().is_none()
     }
 

@@ -10,6 +10,7 @@ use std::hash::BuildHasher;
 use arrayvec::ArrayVec;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{FieldClaim, INLINE_FIELD_COUNT};
 use stampede_state::Term;
 
@@ -58,11 +59,13 @@ impl Ledger {
     #[inline]
     pub fn can_admit_claim(&self, claim: &FieldClaim, delta: i64) -> bool {
         let bounds = self.compute_bounds(hash_field(&claim.term));
-        let lowest = i128::from(claim.value) + bounds.decrease;
+        let decrease = if is_mutated("escrow-ignores-pending-adds") { 1 } else { bounds.decrease };
+        let lowest = i128::from(claim.value) + decrease;
         let highest = i128::from(claim.value) + bounds.increase;
         i128::from(claim.term.minimum) <= lowest
             && highest <= i128::from(claim.term.maximum)
-            && i128::from(bounds.floor) <= lowest + i128::from(delta.min(0))
+            && (i128::from(bounds.floor) <= lowest + i128::from(delta.min(0))
+                || is_mutated("escrow-ignores-pending-guards"))
             && highest + i128::from(delta.max(0)) <= i128::from(bounds.ceiling)
     }
 

@@ -1,6 +1,7 @@
 //! The state of one locked or awaited row or range.
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, FieldClaim, KeyRange, Mode};
 use stampede_protocol::time::CommitTimestamp;
 
@@ -146,7 +147,8 @@ impl Lock {
     /// Returns whether a passive read that arrived after the claim `number` may read the row (R20).
     #[inline]
     pub fn permits_passive_read(&self, number: ClaimNumber) -> bool {
-        self.oldest_claim_number > number && self.addition.is_unchanged_since(number)
+        (self.oldest_claim_number > number || is_mutated("passive-read-ignores-earlier-intents"))
+            && self.addition.is_unchanged_since(number)
     }
 
     #[inline]

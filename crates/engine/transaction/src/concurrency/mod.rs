@@ -19,6 +19,7 @@ mod waiters;
 use std::time::Duration;
 
 use smallvec::smallvec;
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, Execution, Mode};
 use stampede_store::GroupHash;
 
@@ -92,6 +93,7 @@ impl LockManager {
                 }
             });
             if let Some(id) = row_lock.filter(|_| access.mode == Mode::Add)
+                && (requester.keeps_locks || !is_mutated("passive-read-ignores-local-additions"))
                 && (self.table[id].addition)
                     .record_fields(access.get_escrow_fields(), self.holders.next_number)
                 && self.table[id].has_blocked_waiter(WaiterClass::PASSIVE)

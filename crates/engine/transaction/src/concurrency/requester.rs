@@ -1,5 +1,6 @@
 //! Who asks for locks, and the answer.
 
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::Access;
 use stampede_protocol::id::PartitionId;
 
@@ -30,8 +31,11 @@ impl Requester {
 
     #[inline]
     pub(super) fn locate_access<'a>(&self, access: &'a Access) -> (GroupId, Extent<'a>) {
-        let extent =
-            access.range.as_deref().map_or(Extent::Row(access.key.sort_key), Extent::Range);
+        let extent = access
+            .range
+            .as_deref()
+            .filter(|_| !is_mutated("scan-locks-no-range"))
+            .map_or(Extent::Row(access.key.sort_key), Extent::Range);
         (GroupId { partition: self.partition, hash: access.hash }, extent)
     }
 }

@@ -1,6 +1,7 @@
 //! The end of a transaction at its home: its writes, its outcome and its response (R11).
 
 use stampede_base::{Trace, Turn};
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Execution, to_row_name};
 use stampede_partition::history::CommitStamp;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
@@ -75,7 +76,9 @@ pub(crate) fn adopt_min_timestamp(
         let latest = turn.issue_timestamp();
         check_min_timestamp(min_timestamp, latest, CommitTimestamp::from_unix_time(turn.unix_time))
             .inspect_err(|_| turn.cuts.update(|barrier| barrier.request_cut(turn.now)))?;
-        turn.commit_clock.raise_to(min_timestamp);
+        if !is_mutated("request-ignores-client-timestamp") {
+            turn.commit_clock.raise_to(min_timestamp);
+        }
     }
     Ok(())
 }
@@ -103,7 +106,9 @@ pub(super) fn conclude_transaction(
             for &caller in callers {
                 respond_if_decided(context, caller, id, true);
             }
-            return false;
+            if !is_mutated("decided-id-runs-again") {
+                return false;
+            }
         }
         if let Some(execution) = execution {
             // The clock has passed every vote, which raised it on arrival (R24).

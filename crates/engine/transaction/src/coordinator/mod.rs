@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_base::{Pressure, Turn};
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::Execution;
 use stampede_protocol::Consistency;
 use stampede_protocol::admin::latency::TransactionKind;
@@ -148,11 +149,22 @@ impl Coordinator {
             context.decline_direct_attempts(caller, DeclineReason::Overload);
         }
         // R16. Whatever becomes of this request, no other one can start its attempt.
-        let was_open = self.tokens.close_attempt(home, attempt, context.messenger.turn);
+        let was_open = self.tokens.close_attempt(home, attempt, context.messenger.turn)
+            || is_mutated("attempt-of-another-primary-runs")
+                && !self.tokens.has_current_token(home, attempt)
+            || is_mutated("attempt-open-after-commit")
+                && execute.id.is_some()
+                && self.tokens.has_current_token(home, attempt)
+            || is_mutated("attempt-open-after-read")
+                && execute.id.is_none()
+                && self.tokens.has_current_token(home, attempt);
         let early = self.attempts.take_early_messages(home, attempt);
         let result = self.run_request(context, caller, execute, was_open.then_some(attempt));
         if let Some(early) = early {
             self.replay_early_messages(context, &early);
+        }
+        if is_mutated("attempt-open-after-refusal") && result.is_err() {
+            self.tokens.closed_sequences.clear();
         }
         result
     }
@@ -177,7 +189,7 @@ impl Coordinator {
                 return Ok(());
             }
             check_generation(context, id)?;
-            check_deadline(context, execute.deadline)?;
+            check_deadline(context, execute.deadline.filter(|_| !is_mutated("late-write-starts")))?;
         }
         if context.service.find_held_reservation(reservation).is_none()
             && let Err(error) = check_congestion(context)
@@ -194,7 +206,8 @@ impl Coordinator {
             runs = Runs::from_local_writes(context.service.partition, operations.len());
             true
         } else {
-            runs.read_operations(operations, context.get_partition_count())?
+            let can_write = runs.read_operations(operations, context.get_partition_count());
+            if is_mutated("unvalidated-operations") { can_write == Ok(true) } else { can_write? }
         };
         match (can_write, id) {
             (true, None) => {
@@ -376,7 +389,10 @@ impl Coordinator {
         check_outcome_growth(context, id)?;
         if !respond_if_decided(context, caller, id, false) {
             context.record_mark(Mark::StatusQuerySettledUnknownId);
-            let identity = Identity { id: Some(id), ..Identity::default() };
+            let identity = Identity {
+                id: Some(id).filter(|_| !is_mutated("status-query-logs-nothing")),
+                ..Identity::default()
+            };
             conclude_transaction(context, &identity, &[caller], Err(create_cancelled_error(id)));
             context.finish_entry();
         }
@@ -391,7 +407,16 @@ impl Coordinator {
         sender: Address,
         message: &CommitMessage,
     ) {
-        let body = &message.body;
+        let (body, mut sender) = (&message.body, sender);
+        if is_mutated("vote-without-token") && sender.attempt.is_direct() {
+            let (issuer, sequence) = (sender.attempt.issuer, sender.attempt.get_sequence());
+            for (home, token) in self.tokens.list_tokens() {
+                let attempt = AttemptId::from_token(issuer, token, sequence);
+                if self.attempts.find_attempt(home, attempt).is_some() {
+                    sender.attempt = attempt;
+                }
+            }
+        }
         let slot = self.attempts.find_attempt(context.service.partition, sender.attempt);
         let commit = match slot.map(|slot| (slot, &mut self.attempts.slots[slot])) {
             Some((slot, Attempt::Running(task))) => {
@@ -445,7 +470,9 @@ impl Coordinator {
             Some((_, Attempt::Decided(pending))) if pending.is_withheld(sender.partition) => {
                 return context.send_message(sender, ImmediateMessage::Running);
             }
-            Some((_, Attempt::Decided(pending))) => pending.find_commit(sender.partition),
+            Some((_, Attempt::Decided(pending))) => pending
+                .find_commit(sender.partition)
+                .filter(|_| !is_mutated("inquiry-ignores-decision")),
             Some((_, Attempt::Early(_))) => {
                 return self.keep_early_message(context, sender, message);
             }
@@ -462,6 +489,11 @@ impl Coordinator {
         ) {
             match commit {
                 Some(_) => context.record_mark(Mark::InquiryAnsweredCommit),
+                None if is_mutated("foreign-attempt-aborted-at-once")
+                    && sender.attempt.is_direct() =>
+                {
+                    return context.send_message(sender, ImmediateMessage::Abort);
+                }
                 None => context.record_mark(Mark::InquiryAnsweredAbort),
             }
             context.hold_message(sender, commit.unwrap_or(GatedMessage::Aborted));
@@ -488,6 +520,12 @@ impl Coordinator {
         match self.attempts.slots.get_item(job.partition, job.slot) {
             None => return,
             Some(Attempt::Early(early)) if early.deadline <= context.now => {
+                if is_mutated("attempt-open-after-timeout") {
+                    let early = self.attempts.take_early_messages(job.partition, early.attempt);
+                    return (early.iter().flat_map(EarlyMessages::iterate_messages)).for_each(
+                        |(sender, _)| context.hold_message(sender, GatedMessage::Aborted),
+                    );
+                }
                 return self.abort_unstarted_attempt(context, early.attempt);
             }
             Some(Attempt::Decided(_)) => self.attempts.advance_report(context, job.slot),
@@ -567,6 +605,9 @@ impl Coordinator {
 
     /// Draws the home's token, reads the decisions of earlier primaries, and sends them again.
     pub fn attach_home(&mut self, context: &mut Context) {
+        if is_mutated("token-is-the-epoch") {
+            context.messenger.turn.rng = rand::SeedableRng::seed_from_u64(context.service.epoch.0);
+        }
         self.tokens.draw_token(context.service.partition, context.messenger.turn);
         let decode_decision = |(index, payload)| {
             let decision = Decision::decode(payload).expect("a primary logs valid decisions");
@@ -576,11 +617,14 @@ impl Coordinator {
         for mut pending in decisions.map(decode_decision).collect::<Vec<_>>() {
             context.record_mark(Mark::DecisionRecovered);
             let Decision { timestamp, intents, report_condition, .. } = &pending.decision;
-            pending.report = report_condition.as_ref().map(|condition| {
-                let awaited = intents.iter().map(|&(partition, _)| (partition, None)).collect();
-                PendingReport::new(context, condition, *timestamp, awaited)
-            });
-            if pending.report.is_some() {
+            pending.report = report_condition
+                .as_ref()
+                .filter(|_| !is_mutated("recovered-decision-is-reported"))
+                .map(|condition| {
+                    let awaited = intents.iter().map(|&(partition, _)| (partition, None)).collect();
+                    PendingReport::new(context, condition, *timestamp, awaited)
+                });
+            if pending.report.is_some() && !is_mutated("recovered-decision-holds-no-output") {
                 let peer_clocks = &mut self.attempts.peer_clocks;
                 peer_clocks.hold_recovered_decision(&mut context.messenger, &pending.decision);
             }
@@ -641,6 +685,13 @@ impl Coordinator {
         message: &CommitMessage,
     ) {
         context.record_mark(Mark::MessagePrecededExecute);
+        if is_mutated("attempt-open-after-inquiry")
+            && matches!(message.body, CommitBody::Inquire(_))
+            || is_mutated("attempt-open-after-wound")
+                && matches!(message.body, CommitBody::Wound(_))
+        {
+            return context.hold_message(sender, GatedMessage::Aborted);
+        }
         if !self.attempts.insert_early_message(context, sender, message)
             || matches!(message.body, CommitBody::Inquire(_))
         {
@@ -650,6 +701,9 @@ impl Coordinator {
 
     /// Gives up a direct attempt whose `Execute` is missing. If that arrives, it starts another attempt.
     fn abort_unstarted_attempt(&mut self, context: &mut Context, attempt: AttemptId) {
+        if is_mutated("execute-without-timeout") {
+            return;
+        }
         context.record_mark(Mark::ExecuteTimedOut);
         self.tokens.close_attempt(context.service.partition, attempt, context.messenger.turn);
         if let Some(early) = self.attempts.take_early_messages(context.service.partition, attempt) {
@@ -861,7 +915,8 @@ impl Coordinator {
         // R10. The new attempt would wait for the intents of the closed one.
         let replaced_attempt = execute.attempt.filter(|&attempt| attempt != votes.attempt);
         if let Some(attempt) = replaced_attempt
-            && self.attempts.find_attempt(home, attempt).is_none()
+            && (self.attempts.find_attempt(home, attempt).is_none()
+                || is_mutated("repeated-execute-aborts-decision"))
         {
             for voter in votes.get_voters() {
                 let address = context.messenger.locate_primary(voter.share.partition, attempt);

@@ -3,6 +3,7 @@
 //! A participant whose ordered operation fails votes with the error, and keeps guards on the rows up to that
 //! operation. So when the home tests its own operations, every vote that it holds is still true.
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::error::Error;
 
 use super::task::{Phase, Progress, Task};
@@ -28,7 +29,9 @@ impl Task {
         self.votes.failure_index = Some(error.operation_index.unwrap_or_default());
         let mut missing = self.list_earlier_voters();
         missing.retain(|&index| self.votes.get_voters()[index].vote != Vote::Prepared);
-        if missing.is_empty() {
+        if missing.is_empty()
+            || is_mutated("failure-before-earlier-votes") && error.operation_index.is_some()
+        {
             return self.abort_transaction(context, error);
         }
         let has_suspects = missing.iter().any(|&index| self.votes.get_voters()[index].is_suspect);

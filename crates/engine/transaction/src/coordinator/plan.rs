@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{
@@ -259,7 +260,10 @@ impl Plan {
     pub fn iterate_fallible_partitions(&self, end_index: u32) -> impl Iterator<Item = PartitionId> {
         let operations = iterate_operations(self.get_request()).take(end_index as usize);
         operations
-            .filter(|operation| operation.can_fail() || operation.kind == OperationKind::CheckRange)
+            .filter(|operation| match operation.kind {
+                OperationKind::CheckRange => !is_mutated("ordered-failure-skips-range"),
+                _ => operation.can_fail(),
+            })
             .map(|operation| PartitionId::from_key(operation.key, self.partition_count))
     }
 

@@ -23,6 +23,7 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use stampede_base::{Trace, Turn};
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::MAX_SMALL_WORK_BYTES;
 use stampede_protocol::Consistency;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
@@ -319,7 +320,9 @@ impl Reads {
             read.plan.get_request() == execute.operations
                 && read.request.timeout_ms.abs_diff(execute.timeout_ms) <= execute.timeout_ms / 16
                 && read.callers.len() < MAX_SHARING_CALLER_COUNT
-                && read.pass == Pass::AwaitingCut(context.messenger.turn.cuts.get_last_closed())
+                && (read.pass == Pass::AwaitingCut(context.messenger.turn.cuts.get_last_closed())
+                    || is_mutated("shared-read-precedes-arrival")
+                        && matches!(read.pass, Pass::AwaitingCut(_)))
         });
         if can_join {
             context.record_mark(Mark::ReadJoinedEqualRead);
@@ -351,9 +354,15 @@ impl Reads {
             ReadMessage::Probed { epoch, is_quiet } if is_quiet || !is_strict => {
                 part.probe = (epoch, clock);
                 // Each answer has raised the clock.
-                let highest = context.messenger.turn.commit_clock.get_latest();
+                let mut highest = context.messenger.turn.commit_clock.get_latest();
+                if is_mutated("snapshot-at-lowest-clock") {
+                    highest = read.parts.iter().map(|part| part.probe.1).min()?;
+                }
                 let select_step = |&Part { probe: (epoch, clock), .. }: &Part| match is_strict {
                     true => ReadStep::ReadUnchanged(epoch, clock),
+                    false if is_mutated("snapshot-at-each-clock") => {
+                        ReadStep::ReadSnapshot(epoch, clock)
+                    }
                     false => ReadStep::ReadSnapshot(epoch, highest),
                 };
                 if is_complete {
@@ -544,7 +553,10 @@ impl Reads {
     /// Has the read wait for a cut that this server has not closed yet. Nothing above that cut was exposed
     /// before the read arrived.
     fn await_cut(&mut self, context: &mut Context, slot: Slot) {
-        let floor = context.messenger.turn.cuts.get_last_closed();
+        let mut floor = context.messenger.turn.cuts.get_last_closed();
+        if is_mutated("cut-precedes-read") {
+            floor.0 = floor.0.saturating_sub(1);
+        }
         self.slots[slot].enter_pass(context, slot, Pass::AwaitingCut(floor));
         let job = Job { partition: context.service.partition, slot, kind: JobKind::ResumeRead };
         self.cut_waiters.push_back((floor, job));

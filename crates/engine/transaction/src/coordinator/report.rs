@@ -5,6 +5,7 @@
 //! that while it replicates the decision.
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, Mode};
 use stampede_protocol::client::NOTIFICATION_ID;
 use stampede_protocol::direct::CommitResponse;
@@ -143,7 +144,11 @@ impl Task {
     #[inline]
     pub fn list_awaited_clocks(&self, own_server: ServerId) -> (AwaitedClocks, bool) {
         let (mut awaited, mut has_local_write) = (AwaitedClocks::new(), false);
-        for voter in self.votes.get_voters().iter().filter(|voter| voter.has_feed_write) {
+        for voter in
+            self.votes.get_voters().iter().filter(|voter| {
+                voter.has_feed_write && !is_mutated("report-ignores-participant-clock")
+            })
+        {
             if voter.server == Some(own_server) {
                 has_local_write = true;
             } else {
@@ -166,9 +171,11 @@ impl Task {
     /// Finds the idempotency key that the transaction writes.
     pub fn locate_key(&self, context: &Context) -> KeyLocation {
         let mut operations = iterate_operations(self.plan.get_request());
-        let Some(write) =
-            operations.find(|operation| operation.kind.is_write() && is_key_group(operation.group))
-        else {
+        let Some(write) = operations.find(|operation| {
+            operation.kind.is_write()
+                && is_key_group(operation.group)
+                && !is_mutated("key-reveals-unreported-commit")
+        }) else {
             return KeyLocation::None;
         };
         match PartitionId::from_key(write.key, context.get_partition_count()) {

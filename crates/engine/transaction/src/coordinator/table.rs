@@ -1,6 +1,7 @@
 //! The attempts of all homes of one worker, from their start until their decision is acknowledged.
 
 use stampede_base::{HashIndex, KeyHash};
+use stampede_mutation::is_mutated;
 use stampede_protocol::commit::{AttemptId, CommitMessage};
 use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
 use stampede_protocol::time::CommitTimestamp;
@@ -77,8 +78,13 @@ impl AttemptTable {
     /// Returns the slot of `attempt` of `home`, unless it has ended.
     #[inline]
     pub fn find_attempt(&self, home: PartitionId, attempt: AttemptId) -> Option<Slot> {
-        let is_match =
-            |slot| self.slots.get_item(home, slot).is_some_and(|other| other.get_id() == attempt);
+        let is_match = |slot| {
+            self.slots.get_item(home, slot).is_some_and(|other| {
+                other.get_id() == attempt
+                    || is_mutated("vote-of-another-attempt")
+                        && other.get_id().issuer == attempt.issuer
+            })
+        };
         self.index.find_value(hash_attempt(home, attempt), is_match)
     }
 
@@ -348,5 +354,8 @@ impl AttemptTable {
 /// Hashes what identifies an attempt.
 #[inline(always)]
 pub(crate) fn hash_attempt(home: PartitionId, attempt: AttemptId) -> KeyHash {
+    if is_mutated("vote-of-another-attempt") {
+        return KeyHash::from_key((home, attempt.issuer));
+    }
     KeyHash::from_key((home, attempt))
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_base::{AdmissionController, Trace};
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::Execution;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::commit::CommitBody;
@@ -334,7 +335,9 @@ impl Task {
                 digest,
                 has_feed_write,
                 results: vote_results,
-            } if voter.is_awaited() && intent_index > voter.revoked_index => {
+            } if voter.is_awaited()
+                && (intent_index > voter.revoked_index || is_mutated("revoked-vote-counts")) =>
+            {
                 if digest != sender.attempt.compute_digest(self.plan.get_operations(&voter.share)) {
                     return self.abort_transaction(context, create_mismatch_error(sender));
                 }
@@ -446,7 +449,9 @@ impl Task {
         for index in 0..self.votes.get_voters().len() {
             let voter = &self.votes.get_voters()[index];
             let byte_count = self.plan.get_operations(&voter.share).len();
-            if voter.check_timeout(context, self.timeout_count, byte_count) {
+            if voter.check_timeout(context, self.timeout_count, byte_count)
+                && !(is_mutated("direct-vote-without-timeout") && attempt.is_direct())
+            {
                 let progress = self.handle_vote_timeout(context, results, index);
                 if self.votes.attempt != attempt {
                     return progress;
@@ -538,7 +543,10 @@ impl Task {
         if self.votes.get_result_bytes() > 0 {
             self.merge_results(context, execution.results)?;
         }
-        check_deadline(context, self.identity.deadline)?;
+        check_deadline(
+            context,
+            self.identity.deadline.filter(|_| !is_mutated("late-write-commits")),
+        )?;
         let mut bindings = BindingTable::default();
         if self.plan.has_placeholders {
             bindings = bind_transaction(context, self.plan.get_request(), execution)?;
@@ -556,7 +564,9 @@ impl Task {
         }
         let (callers, waiting_callers) =
             self.callers.split_at(if awaited.is_empty() { self.callers.len() } else { 0 });
-        if !conclude_transaction(context, &self.identity, callers, Ok(execution)) {
+        if !conclude_transaction(context, &self.identity, callers, Ok(execution))
+            && (!self.votes.attempt.is_direct() || !is_mutated("direct-attempt-ignores-outcome"))
+        {
             for (&caller, id) in
                 waiting_callers.iter().filter_map(|caller| Some((caller, self.identity.id?)))
             {

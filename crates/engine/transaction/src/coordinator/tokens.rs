@@ -9,6 +9,7 @@ use std::collections::hash_map::{Entry, HashMap};
 
 use rand::Rng;
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::commit::{AttemptId, HomeToken};
 use stampede_protocol::id::PartitionId;
 
@@ -24,7 +25,7 @@ pub(crate) struct TokenTable {
     /// Indexed by partition.
     tokens: Vec<Option<HomeToken>>,
     /// The highest closed sequence number of each issuer. Clients choose those, so the hash is keyed.
-    closed_sequences: HashMap<u64, u32>,
+    pub(super) closed_sequences: HashMap<u64, u32>,
     /// The last token of each home that this worker has stopped serving. Nobody can start its attempts.
     retired_tokens: HashMap<PartitionId, HomeToken>,
     /// Attempts of retired tokens that were never started, whatever `closed_sequences` says later.
@@ -52,7 +53,9 @@ impl TokenTable {
                 .retired_tokens
                 .get(&home)
                 .is_some_and(|&token| attempt.get_token() == Some(token));
-        is_retired && self.closed_sequences.get(&attempt.issuer) < Some(&attempt.get_sequence())
+        is_retired
+            && (self.closed_sequences.get(&attempt.issuer) < Some(&attempt.get_sequence())
+                || is_mutated("former-primary-aborts-started-attempt"))
             || self.refused_attempts.contains(&(home, attempt))
     }
 

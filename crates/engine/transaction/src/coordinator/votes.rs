@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::commit::{AttemptId, DecidedIntent, Prepare};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
@@ -313,7 +314,9 @@ impl Votes {
                     bindings: bindings.get_bindings(voter.share.partition),
                 };
                 context.hold_message(address, GatedMessage::Commit(intent, timestamp));
-            } else if !context.messenger.turn.try_expose_clock() {
+            } else if !is_mutated("release-above-open-cut")
+                && !context.messenger.turn.try_expose_clock()
+            {
                 // The next writer of the rows would reveal this commit before the open cut is sealed (R30).
                 context.hold_message(address, GatedMessage::Aborted);
             } else {

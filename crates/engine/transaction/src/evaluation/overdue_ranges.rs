@@ -4,6 +4,7 @@
 
 use std::ops::Bound;
 
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, KeyRange, Mode};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::StoredRow;
@@ -65,7 +66,7 @@ fn list_overdue_runs<'a>(
 ) -> Vec<[Vec<u8>; 2]> {
     let is_overdue = |record: &Record| {
         StoredRow::decode_expiry(record.value).is_some_and(|expiry_ms| expiry_ms <= clock_ms)
-            && !StoredRow::has_on_expire(record.value)
+            && (!StoredRow::has_on_expire(record.value) || is_mutated("scan-skips-on-expire"))
     };
     let (mut runs, mut run_row_count, mut gap_row_count) = (Vec::new(), 0, 0);
     let [mut first, mut last]: [&[u8]; 2] = [&[]; 2];

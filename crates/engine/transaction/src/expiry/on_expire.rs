@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, Execution, Mode, Source};
 use stampede_protocol::Transaction;
 use stampede_protocol::mutation::Space;
@@ -65,7 +66,13 @@ impl BlockedExpiries {
         }
         execution.await_overdue_rows();
         let job = Job { partition, slot: Slot(0), kind: JobKind::CheckIntent };
-        context.locks.enqueue_waiter(waiter, &execution, requester, job, false);
+        context.locks.enqueue_waiter(
+            waiter,
+            &execution,
+            requester,
+            job,
+            is_mutated("on-expire-starves"),
+        );
         true
     }
 }
@@ -147,7 +154,9 @@ pub(super) fn expire_with_updates(
         };
         let verdict = context.locks.test_execution(&mut execution, &requester);
         context.policies.budget.charge_work(execution.get_work_bytes());
-        if verdict != Verdict::Free {
+        if verdict != Verdict::Free
+            && (update_count == 0 || !is_mutated("on-expire-ignores-guards"))
+        {
             blocked.add_expiry(context, &execution);
             return false;
         }

@@ -3,6 +3,7 @@
 mod scheduling;
 
 use stampede_base::Trace;
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::Execution;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::error::Error;
@@ -95,6 +96,7 @@ pub(crate) fn send_reserved_rows(
 /// The entry that applied such a row may be uncommitted if the version is the index of an intent. But
 /// then the intent and its decision are committed, and any later primary writes the same row.
 fn has_only_committed_rows(mut results: &[u8], commit_index: LogIndex) -> bool {
+    let commit_index = commit_index + u64::from(is_mutated("reservation-returns-uncommitted-row"));
     while !results.is_empty() {
         if !matches!(read_get_result(&mut results), Ok(Some(row)) if row.version <= commit_index) {
             return false;

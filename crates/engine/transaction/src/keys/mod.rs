@@ -7,6 +7,7 @@ mod old_cancellations;
 mod queued_keys;
 mod status;
 
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::key_lifetime::{
     DEFAULT_RETENTION_MS, MAX_CLOCK_SKEW_MS, ScaledDate, get_name, parse_date,
 };
@@ -122,7 +123,9 @@ fn is_expired(context: &mut Context, key: Key) -> Result<bool, Error> {
     let (present, max_lead) = match date {
         KeyDate::Generated(GeneratedKey { scope, .. }) => {
             // The row of a scoped key has the scope as its partition key, and none in its sort key.
-            if scope != (!key.sort_key.is_empty()).then_some(&[]) {
+            if scope != (!key.sort_key.is_empty()).then_some(&[])
+                && !(is_mutated("key-row-outside-its-scope") && scope.is_some())
+            {
                 let message = format!(
                     "idempotency_key {} was not sent under the scope in its name, which needs a client of \
                      release 0.2 or later; this request was not executed, but an earlier one may have committed",
@@ -150,7 +153,7 @@ fn is_expired(context: &mut Context, key: Key) -> Result<bool, Error> {
     if scaled.date < select_floor(&mut context.service.key_floor, date).get_date() {
         return Ok(true);
     }
-    if scaled.date > present + max_lead {
+    if scaled.date > present + max_lead && !is_mutated("future-key-executes") {
         return Err(create_future_error(key, date, (scaled.date - present) * scaled.unit_ms));
     }
     Ok((present.saturating_sub(scaled.date + 1)) * scaled.unit_ms >= scaled.retention_ms)
@@ -222,10 +225,11 @@ pub(crate) fn record_key(context: &mut Context, key: Key, row: RowRef, expiry_ms
 /// cover is packed instead, because its request may have any retention (R34).
 pub(crate) fn delete_overdue_key(context: &mut Context, key: Key) {
     let retention = context.messenger.turn.settings.key_retention;
-    let is_below_floor = parse_date(key).is_some_and(|date| {
-        ScaledDate::new(date, retention).date
-            < select_floor(&mut context.service.key_floor, date).get_date()
-    });
+    let is_below_floor = is_mutated("key-cancellation-expires") && parse_date(key).is_none()
+        || parse_date(key).is_some_and(|date| {
+            ScaledDate::new(date, retention).date
+                < select_floor(&mut context.service.key_floor, date).get_date()
+        });
     let must_stay_closed = !is_below_floor && is_cancelled(context.primary.get_state(), key);
     delete_record(&mut context.primary, Space::Rows, key);
     if must_stay_closed && let Some(cancellation) = PackedKey::from_cancelled_key(key) {
@@ -321,7 +325,9 @@ pub(crate) fn record_generation_skip(context: &mut Context) {
 
 /// Adds to the open entry that the partition was restored or has lost commits before `generation`.
 pub(crate) fn record_new_lineage(context: &mut Context, generation: ClientGeneration) {
-    context.service.key_floor.generation.raise_date(generation.0.into());
+    if !is_mutated("restore-keeps-key-floor") {
+        context.service.key_floor.generation.raise_date(generation.0.into());
+    }
     raise_floor_to_opening(context);
     record_loss(context);
 }
@@ -334,7 +340,8 @@ fn raise_floor_to_opening(context: &mut Context) {
 
 /// Adds to the open entry that any UUID or undated key so far may have an outcome that is missing here.
 pub(crate) fn record_loss(context: &mut Context) {
-    raise_clock_floors(context, get_unix_ms(context) + MAX_CLOCK_SKEW_MS + 1);
+    let skew_ms = if is_mutated("key-floor-ignores-clock-skew") { 0 } else { MAX_CLOCK_SKEW_MS };
+    raise_clock_floors(context, get_unix_ms(context) + skew_ms + 1);
 }
 
 /// Like [`record_loss`], for the keys of an import or of a past recovery. The UUIDs of requests that are under

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Execution, decode_row};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
@@ -128,7 +129,10 @@ fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<K
         };
     let date = parse_date(key);
     let is_from_request = closed.as_ref().is_some_and(|closed| closed.is_from_request);
-    if !(query.is_scope_stated || is_from_request) {
+    if !(query.is_scope_stated
+        || is_from_request
+        || is_mutated("key-status-ignores-scope") && closed.is_none())
+    {
         return Err(create_omitted_scope_error(key));
     }
     if let (None, Some(date)) = (&closed, date)
@@ -197,7 +201,8 @@ fn create_omitted_scope_error(key: Key) -> Error {
 fn record_expiry(context: &mut Context, date: KeyDate) {
     let scaled = ScaledDate::new(date, context.messenger.turn.settings.key_retention);
     if !is_of_other_cluster(context, date)
-        && select_floor(&mut context.service.key_floor, date).raise_date(scaled.date + 1)
+        && select_floor(&mut context.service.key_floor, date)
+            .raise_date(scaled.date + u64::from(!is_mutated("expired-key-not-logged")))
     {
         write_floor(context);
         context.finish_entry();
@@ -224,7 +229,7 @@ fn close_key(
                 || !is_dated && expiry_ms <= context.get_clock_ms() + period_ms / 2
         })
     });
-    if !needs_write {
+    if !needs_write || is_mutated("key-status-closes-nothing") && closed.is_none() {
         return Ok(());
     }
     let mut transaction = Transaction::new();
@@ -267,6 +272,7 @@ fn run_operation(context: &mut Context, operation: &[u8]) -> Result<Vec<u8>, Err
             Ok(())
         }
         Evaluation::Ready => Ok(()),
+        Evaluation::Blocked { .. } if is_mutated("key-status-ignores-intent") => Ok(()),
         Evaluation::Failed(error) => Err(Error { operation_index: None, ..error }),
         Evaluation::Blocked { .. } | Evaluation::Deferred => Err(Error::new(
             ErrorCode::Conflict,

@@ -9,6 +9,7 @@ mod table;
 
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Execution, to_row_name};
 use stampede_partition::history::CommitStamp;
 use stampede_protocol::admin::status::InDoubtRow;
@@ -140,7 +141,8 @@ impl Participant {
         self.reads.deciders.record_commit(decider, context.issue_timestamp());
         if let Some(slot) = self.entries.find_slot(context.service.partition, home)
             && let Stage::Installed(intent) = &self.entries.slots[slot].stage
-            && intent.index == intent_index
+            && (intent.index == intent_index
+                || is_mutated("commit-by-attempt") && intent.index > intent_index)
         {
             if intent.deferred_commit.is_none() {
                 self.commit_intent(context, home, slot, timestamp, bindings);
@@ -175,6 +177,11 @@ impl Participant {
         let Entry { header, stage } = &mut self.entries.slots[job.slot];
         let home = context.messenger.locate_primary(header.home, header.attempt);
         match (job.kind, stage) {
+            (JobKind::CheckIntent, Stage::Installed(_))
+                if is_mutated("participant-aborts-alone") =>
+            {
+                self.discard_entry(context, job.slot)
+            }
             (JobKind::WoundIntent, Stage::Installed(intent)) => intent.send_wound(context, header),
             (JobKind::CheckIntent, Stage::Installed(intent)) => {
                 intent.check_timeout(context, header)
@@ -424,6 +431,8 @@ impl Participant {
             });
         }
         context.policies.budget.logged_bytes += u64::from(intent.work_bytes);
+        let timestamp =
+            if is_mutated("participant-commits-at-its-vote") { header.vote } else { timestamp };
         intent.commit_writes(
             context,
             CommitStamp { timestamp, home: header.home, vote: header.vote },

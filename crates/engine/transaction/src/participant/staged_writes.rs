@@ -4,6 +4,7 @@
 //! them, as on a new primary, the commit runs the operations again
 //! (`journal/decisions/cost-of-a-hold.md`).
 
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, Execution, MAX_SMALL_WORK_BYTES, decode_row};
 use stampede_partition::history::CommitStamp;
 use stampede_protocol::encoding::{read_varint, replace_varint, write_varint};
@@ -48,7 +49,9 @@ impl StagedWrites {
         }
         let (mut records, clock_ms) = (Vec::with_capacity(byte_count), context.get_clock_ms());
         for access in iterate_writes(execution) {
-            let expiry_ms = access.get_expiry_ms().filter(|_| access.starts_lifetime);
+            let expiry_ms = access
+                .get_expiry_ms()
+                .filter(|_| access.starts_lifetime || is_mutated("commit-renews-lifetime"));
             write_varint(&mut records, expiry_ms.map_or(0, |expiry_ms| expiry_ms - clock_ms));
             access.write_record(&mut records, Some(index));
         }

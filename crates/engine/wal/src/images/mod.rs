@@ -9,6 +9,7 @@ mod write;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::PartitionId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -291,7 +292,8 @@ impl<F: FileSystem> ImageStore<F> {
     }
 
     fn compute_marker(&self, image: &UnfinishedImage) -> u64 {
-        xxh3_64_with_seed(&image.number.to_le_bytes(), !self.options.seed)
+        let number = if is_mutated("image-marker-is-constant") { 1 } else { image.number };
+        xxh3_64_with_seed(&number.to_le_bytes(), !self.options.seed)
     }
 }
 

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
+use stampede_mutation::is_mutated;
+
 use super::ImageKey;
 use super::extents::ExtentList;
 use crate::batch::ImageChunk;
@@ -68,6 +70,9 @@ impl<F: FileSystem> ImageWrite<F> {
                 (blocks, unwritten) = unwritten.split_at(extent.length as usize);
                 file.write_blocks(blocks, extent.offset).add_context("write", &name)?;
             }
+        }
+        if is_mutated("image-chunk-without-sync") {
+            return Ok(());
         }
         sync_files(files)
     }

@@ -9,6 +9,7 @@ mod segment;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::PartitionId;
 
 use self::damage::DamageMap;
@@ -282,7 +283,9 @@ fn seal_open_segments(
         }
         groups.retain(|group| group.number < end_group);
         for (partition, base) in groups.iter_mut().flat_map(|group| group.switches.drain(..)) {
-            if base.start > manifest.get_start(partition) {
+            if base.start > manifest.get_start(partition)
+                && !is_mutated("start-ignores-unlisted-switch")
+            {
                 manifest.replace_base(partition, base);
             }
         }

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::cluster_version::ClusterVersion;
 
 use self::checkpoints::CheckpointScheduler;
@@ -180,7 +181,8 @@ impl<F: FileSystem> WalWriter<F> {
     /// Queues a batch of the worker `worker_index`.
     pub fn append_batch(&mut self, worker_index: u16, mut batch: EncodedBatch) {
         if let Some(cluster_record) = batch.source.cluster_record.take()
-            && batch.source.cluster_version >= self.cluster_version
+            && (batch.source.cluster_version >= self.cluster_version
+                || is_mutated("saved-version-falls"))
         {
             self.cluster_version = batch.source.cluster_version;
             self.unsaved_cluster_record = Some(cluster_record);

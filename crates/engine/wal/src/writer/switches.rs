@@ -1,5 +1,7 @@
 //! Connects the images to the log: their chunks bypass it, and their switches are part of it (R45).
 
+use stampede_mutation::is_mutated;
+
 use super::WalWriter;
 use crate::batch::{ImageEvent, ImageSwitch};
 use crate::error::WalError;
@@ -106,7 +108,9 @@ impl<F: FileSystem> WalWriter<F> {
             self.release_image_files();
         }
         if !partitions.is_empty() {
-            self.segments.manifest.durable_end_group = position.group + 1;
+            if !is_mutated("switch-group-is-reused") {
+                self.segments.manifest.durable_end_group = position.group + 1;
+            }
             self.check_image_space();
         }
         if was_checkpointing && !self.is_checkpointing() {

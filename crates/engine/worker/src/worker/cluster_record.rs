@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stampede_mutation::is_mutated;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::{decode, encode, read_trailing_field};
 use stampede_protocol::id::{ClientGeneration, PartitionId};
@@ -78,7 +79,7 @@ impl ClusterRecordWriter {
     /// saves it again after them, and then whenever it changes.
     pub fn write_if_changed(&mut self, environment: &mut Environment) {
         let version = environment.view.cluster_version;
-        if version > self.saved_version {
+        if version > self.saved_version && !is_mutated("version-saved-late") {
             *self = Self { saved_version: version, ..Self::default() };
         }
         let Some(cluster) =

@@ -1,5 +1,6 @@
 //! Spreads the active cluster version ahead of everything that is written in it (R37).
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::cluster_version::{ClusterVersion, ServerVersions, UnsupportedVersion};
 use stampede_protocol::control::AgentMessage;
 use stampede_protocol::frame::FrameBody;
@@ -39,7 +40,9 @@ impl Environment {
         }
         self.view.cluster_version = version;
         // Each worker repeats the event, because only the batches of one sender arrive in order.
-        self.events.broadcast_event(|| LocalEvent::Agent(AgentEvent::ClusterVersion(version)));
+        if !is_mutated("version-not-sent-to-workers") {
+            self.events.broadcast_event(|| LocalEvent::Agent(AgentEvent::ClusterVersion(version)));
+        }
         self.version_frame.clear();
         PeerMessage::Agent(AgentMessage::ClusterVersion(version))
             .write_frame(&mut self.version_frame, PartitionId::NONE);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::client::Request;
 use stampede_protocol::forwarding::ForwardingMessage;
 use stampede_protocol::frame::{Frame, FrameError};
@@ -179,7 +180,9 @@ impl Worker {
             Origin::Client(client) => {
                 self.receive_request(RequestSource { client, arrival_time }, frame)
             }
-            Origin::Peer(_) if self.environment.is_release_obsolete() => {}
+            Origin::Peer(_)
+                if self.environment.is_release_obsolete()
+                    && !is_mutated("obsolete-release-handles-frames") => {}
             Origin::Peer(_) if self.forward_to_owner(origin, frame) => {}
             Origin::Peer(_) if PeerMessage::is_commit_frame(&frame) => {
                 self.push_to_inbox(origin, frame.bytes);

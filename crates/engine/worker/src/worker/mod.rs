@@ -37,6 +37,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use stampede_base::{DiskBatch, SharedCuts, SyncReport};
+use stampede_mutation::is_mutated;
 use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
 use stampede_protocol::membership::Member;
@@ -137,7 +138,9 @@ impl Worker {
     pub fn handle_peer_connected(&mut self, peer: &ServerIdentity) {
         let environment = &mut self.environment;
         if let Some(cluster) = peer.cluster {
-            environment.raise_cluster_version(peer.versions.active);
+            if !is_mutated("version-ignored-in-handshake") {
+                environment.raise_cluster_version(peer.versions.active);
+            }
             self.partitions.join_cluster(cluster, environment);
         }
         let previous = environment.view.routing.servers.insert(peer.info.id, peer.info.clone());

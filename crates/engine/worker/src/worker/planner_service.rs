@@ -1,5 +1,6 @@
 //! Runs the planner on the primary of the system partition: logs its records and sends its output.
 
+use stampede_mutation::is_mutated;
 use stampede_placement::{Planner, PlannerOutput};
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::admin::PlannerResponse;
@@ -107,7 +108,7 @@ impl PlannerService {
         let PlannerOutput { messages, responses } = self.planner.take_output(environment.turn.now);
         // Routes are hints and primaries check commands, so committed state needs no quorum round.
         let is_committed = replica.get_commit_index() >= self.last_written_index;
-        if is_committed {
+        if is_committed || is_mutated("version-active-before-commit") {
             environment.raise_cluster_version(self.planner.get_cluster_version());
         }
         for (server, partition, message) in messages {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_protocol::frame::{Frame, FrameBody};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::membership::Member;
@@ -40,7 +41,9 @@ impl RoundDispatcher {
         environment: &mut Environment,
     ) {
         let context = &mut environment.borrow_context();
-        context.turn.commit_clock.merge_clock(batch.clock.unwrap_or_default());
+        if !is_mutated("batch-without-clock") {
+            context.turn.commit_clock.merge_clock(batch.clock.unwrap_or_default());
+        }
         let mut receipt = BatchReceipt::new(context);
         let mut own_parts = ArrayVec::<_, MAX_PART_COUNT>::new();
         let mut other_masks = SmallVec::<[(u16, u64); 8]>::new();
@@ -49,6 +52,12 @@ impl RoundDispatcher {
                 prefetch_replica(partition);
                 own_parts.push((bit, part));
             } else if let Some(owner) = context.outbox.owners.get_owner(part.get_partition()) {
+                if is_mutated("queued-part-counts") {
+                    receipt.record_outcome(
+                        bit,
+                        AppendOutcome::Accepted { disk_batch: 0, has_work: false },
+                    );
+                }
                 match other_masks.iter_mut().find(|(other, _)| *other == owner) {
                     Some((_, mask)) => *mask |= bit,
                     None => other_masks.push((owner, bit)),
@@ -94,7 +103,7 @@ impl RoundDispatcher {
             peers.record_acknowledgement(follower.server, turn.now);
             let Some(clock) = replication.batches.find_clock(acknowledgement.id) else { return };
             // Every output that the acknowledgement releases was held before its batch left (R2, R30).
-            if turn.try_expose(clock) {
+            if is_mutated("output-above-open-cut") || turn.try_expose(clock) {
                 self.count_acknowledgement(follower, acknowledgement, partitions, environment);
             } else {
                 self.held.push_back((follower, *acknowledgement, clock));

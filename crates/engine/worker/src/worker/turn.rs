@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use stampede_base::output_budget::count_output_bytes;
 use stampede_base::{DiskBatch, Pressure};
+use stampede_mutation::is_mutated;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
@@ -294,7 +295,7 @@ impl Worker {
         let Environment { turn, peers, outbox, version_frame, .. } = &mut self.environment;
         outbox.record_turn(turn, peers.get_queueing_delay());
         let server_deadline = outbox.drain_servers(turn.now, |id, frames| {
-            if !version_frame.is_empty() {
+            if !version_frame.is_empty() && !is_mutated("version-not-sent-to-peers") {
                 frames.splice(..0, version_frame.iter().copied());
             }
             append_test_frame(written_version, frames);

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::error::{Error, ErrorCode};
 
 use super::Executor;
@@ -57,7 +58,9 @@ impl<C> Executor<C> {
             return;
         }
         for slot in 0..self.requests.get_slot_count() {
-            if self.is_cancelled_transaction(slot) {
+            if is_mutated("cancelled-write-is-retryable") && self.is_cancelled_transaction(slot) {
+                self.complete_request(slot, super::Answer::Failed(create_cancellation_error()));
+            } else if self.is_cancelled_transaction(slot) {
                 self.abandon_request(slot, create_cancellation_error());
             }
         }

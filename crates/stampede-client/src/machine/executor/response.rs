@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::client::{NOTIFICATION_ID, RequestBody, Response, ResponseBody};
 use stampede_protocol::consistency::is_future_timestamp_error;
 use stampede_protocol::direct::CommitResponse;
@@ -78,6 +79,17 @@ impl<C> Executor<C> {
             }
             ResponseBody::Redirect(route) => {
                 self.router.handle_probe_answer(frame.partition, &route, link, self.now);
+                if is_mutated("refused-prepare-is-final")
+                    && route.primary != self.router.links.get_server(link)
+                    && self.requests.get_request_count() == 1
+                {
+                    for slot in 0..self.requests.get_slot_count() {
+                        let request = &self.requests[slot];
+                        if request.direct_attempt.is_some() && request.state != State::Free {
+                            self.fail_request(slot, ErrorCode::Unavailable, String::new());
+                        }
+                    }
+                }
             }
             ResponseBody::PrimaryChanged(route) => {
                 self.router.handle_redirect(frame.partition, &route, link, self.now);
@@ -244,7 +256,10 @@ impl<C> Executor<C> {
     /// Handles a refusal, which says nothing about earlier copies of the request.
     fn handle_refusal(&mut self, slot: Slot, error: Error) {
         let request = &mut self.requests[slot];
-        if request.history == History::NotExecuted || request.kind == Kind::Status {
+        if request.history == History::NotExecuted
+            || request.kind == Kind::Status
+            || is_mutated("refusal-trusted-after-resend") && request.history != History::Settling
+        {
             return self.retry_request(slot, error);
         }
         if request.history == History::InDoubt {

@@ -6,6 +6,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::cut::Cut;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
@@ -85,7 +86,8 @@ impl CertifiedCuts {
             // An earlier process may have emitted any lower cut.
             self.min_timestamp = resolved;
         }
-        if self.lists.iter().any(Option::is_none) {
+        if self.lists.iter().any(Option::is_none) || is_mutated("capture-takes-an-uncertified-cut")
+        {
             return Some(resolved);
         }
         // An outage of a partition does not count, because longer cuts would not end it.

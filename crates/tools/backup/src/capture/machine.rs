@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::client::ResponseBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
@@ -439,10 +440,13 @@ impl Capture {
         let is_same_log = match partition.progress {
             Progress::Following(expected) if is_adjacent => {
                 [0, start_history_id].contains(&(expected ^ history_id ^ page.recovery_index))
+                    || is_mutated("capture-continues-after-a-recovery")
             }
             Progress::Following(expected) => expected == page.recovery_index,
             Progress::Copied(lineage) => {
-                Some(page.recovery_index) <= partition.image_start_index
+                (Some(page.recovery_index) <= partition.image_start_index
+                    || is_mutated("image-continues-after-a-promotion")
+                        && page.recovery_index <= partition.index)
                     && page.position.is_none_or(|position| position.epoch.get_lineage() == lineage)
             }
             Progress::Copying => false,
@@ -471,7 +475,9 @@ impl Capture {
         if !is_adjacent {
             return self.schedule_read(id);
         }
-        if let Progress::Copied(_) = partition.progress {
+        if let Progress::Copied(_) = partition.progress
+            && !is_mutated("cut-precedes-an-image")
+        {
             self.cut.min_timestamp = self.cut.min_timestamp.max(page.clock);
         }
         if partition.page_history_id.replace(end_history_id).unwrap_or(start_history_id)

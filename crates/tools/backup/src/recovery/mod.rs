@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use stampede_client::{Client, ClientOptions, Target};
+use stampede_mutation::is_mutated;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClientGeneration, ClusterId, PartitionId, ServerId};
@@ -218,7 +219,10 @@ pub async fn force_recovery(
     let unix_time =
         wait_for_version_clocks(plans, fetch_median_time(client, source_time).await?).await;
     // The system partition has no feed positions.
-    if is_lossy && plans.iter().any(|plan| plan.partition != PartitionId::SYSTEM) {
+    if is_lossy
+        && plans.iter().any(|plan| plan.partition != PartitionId::SYSTEM)
+        && !is_mutated("recovery-continues-within-its-era")
+    {
         wait_for_next_era().await;
     }
     let mut recoveries = stream::iter(plans)

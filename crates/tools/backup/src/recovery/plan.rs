@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use serde::Serialize;
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::{Lineage, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
@@ -123,7 +124,7 @@ impl PartitionPlan {
         Some(ForcedElection {
             first_index: choose_recovery_index(
                 *max_index,
-                version_clock_offset,
+                version_clock_offset.filter(|_| !is_mutated("recovery-passes-version-clock")),
                 &quorum,
                 unix_time,
                 rng,

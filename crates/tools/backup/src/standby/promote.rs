@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use stampede_client::Client;
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::{ClientGeneration, PartitionId};
 use stampede_protocol::standby::{Opening, Promotion, Role, RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
@@ -78,7 +79,11 @@ async fn open_partitions(
     client_generation: ClientGeneration,
     is_lossless: bool,
 ) -> Result<ClusterRoles, StandbyError> {
-    let source_time = Duration::from_micros(cut.to_unix_us());
+    let source_time = if is_mutated("promotion-ignores-the-time-of-its-cut") {
+        Duration::ZERO
+    } else {
+        Duration::from_micros(cut.to_unix_us())
+    };
     let unix_time = fetch_median_time(client, source_time).await?;
     // A restore waits for this long. No other command continues this cut, so the wait can lie in the past.
     let version_time = unix_time.saturating_sub(DATA_LOSS_INTERVAL);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_client::Client;
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::standby::Promotion;
 use stampede_protocol::time::CommitTimestamp;
@@ -40,9 +41,17 @@ pub async fn switch_over(source: &Client, standby: &Client) -> Result<Promotion,
     }
     let switchover = async {
         let fence = set_fenced(source, true).await?.ok_or(StandbyError::SourceIsStandby)?;
-        wait_for_cut(standby, fence).await?;
+        if !is_mutated("switchover-does-not-wait") {
+            wait_for_cut(standby, fence).await?;
+        }
         let partitions = (0..source_roles.0.len() as u16).map(PartitionId);
-        claim_fence(source, partitions.collect(), successor, fence).await?;
+        claim_fence(
+            source,
+            partitions.filter(|_| !is_mutated("switchover-claims-no-fence")).collect(),
+            successor,
+            fence,
+        )
+        .await?;
         promote_standby(standby, Some(fence)).await
     };
     switchover.await.map_err(|error| StandbyError::PartialSwitchover(Box::new(error)))

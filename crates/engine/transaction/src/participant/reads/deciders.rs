@@ -4,6 +4,7 @@
 //! expose a commit above it too early.
 
 use stampede_base::SharedCuts;
+use stampede_mutation::is_mutated;
 use stampede_protocol::cut::Cut;
 use stampede_protocol::id::Incarnation;
 use stampede_protocol::time::CommitTimestamp;
@@ -47,7 +48,9 @@ impl Deciders {
         let Some(mut members) = members else { return false };
         members.sort_unstable();
         let is_approved = self.arrivals.iter().all(|(decider, &arrival)| {
-            arrival <= cut.timestamp || members.binary_search(decider).is_ok()
+            arrival <= cut.timestamp
+                || members.binary_search(decider).is_ok()
+                || is_mutated("cut-ignores-deciders")
         });
         if is_approved {
             self.approved = Some((cut, members));

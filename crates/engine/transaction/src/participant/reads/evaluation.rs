@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, decode_row, to_versioned_row};
 use stampede_partition::history::{HistoryView, RowAt};
 use stampede_protocol::commit::ReadMessage;
@@ -121,7 +122,9 @@ impl<'a> Evaluator<'a> {
             RowAt::Absent => None,
             RowAt::Past(value) => Some((&value[..], 0)),
         };
-        let row = record.map(|record| self.decode_record(&[], record)).transpose()?;
+        let row = record.map(|record| self.decode_record(&[], record));
+        let row =
+            row.filter(|row| row.is_ok() || !is_mutated("read-hides-overdue-row")).transpose()?;
         if operation.kind == OperationKind::Get {
             write_get_result(results, row);
         }
@@ -148,7 +151,9 @@ impl<'a> Evaluator<'a> {
             Some((sort_key, (&value[..], 0)))
         });
         let mut rows = BTreeMap::new();
-        for (sort_key, record) in stored.chain(past) {
+        for (sort_key, record) in
+            stored.chain(past.filter(|_| !is_mutated("range-omits-deleted-rows")))
+        {
             rows.insert(sort_key, self.decode_record(sort_key, record)?);
         }
         let mut rows = rows.into_iter();
@@ -166,7 +171,9 @@ impl<'a> Evaluator<'a> {
         let remaining_bytes = self.remaining_bytes.checked_sub(sort_key.len() + value.len());
         self.remaining_bytes = remaining_bytes.ok_or(Obstacle::LargeRows)?;
         let stored = decode_row(value);
-        if stored.expiry_ms.is_some_and(|expiry_ms| expiry_ms <= self.clock_ms) {
+        if stored.expiry_ms.is_some_and(|expiry_ms| expiry_ms <= self.clock_ms)
+            && !is_mutated("read-returns-overdue-row")
+        {
             return Err(Obstacle::OverdueRow);
         }
         Ok(to_versioned_row(stored, version))

@@ -1,6 +1,7 @@
 //! A stale read of one partition, which a follower answers at once from its committed state (R40).
 
 use smallvec::SmallVec;
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, MAX_SMALL_WORK_BYTES};
 use stampede_partition::history::{HistoryView, RowAt, add_to_field, decode_stored_row};
 use stampede_protocol::id::{LogIndex, PartitionId};
@@ -77,7 +78,11 @@ impl Engine {
         let evaluator = Evaluator::new(
             HistoryView::from_rows(rows),
             rows,
-            clock_ms.unwrap_or(u64::MAX),
+            if is_mutated("stale-read-returns-overdue-row") {
+                0
+            } else {
+                clock_ms.unwrap_or(u64::MAX)
+            },
             MAX_SMALL_WORK_BYTES,
         );
         let reading =
@@ -113,7 +118,7 @@ fn find_pending_write(state: &PartitionState, accesses: &[Access]) -> Option<Opt
         remaining_count = remaining_count.checked_sub(1)?;
         for key in Intent::iterate_written_keys(payload) {
             remaining_count = remaining_count.checked_sub(accesses.len())?;
-            if is_read(key) {
+            if is_read(key) && !is_mutated("stale-read-ignores-intents") {
                 return Some(Some(PendingWrite {
                     index,
                     vote: Intent::decode(payload)?.header.vote,

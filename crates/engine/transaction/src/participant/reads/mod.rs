@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use stampede_base::{CutStatus, MAX_SMALL_CLUSTER_SIZE};
+use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, KeyRange, Mode};
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
 use stampede_protocol::id::PartitionId;
@@ -191,13 +192,19 @@ impl ReadShares {
             ReadStep::Probe => Some(context.issue_timestamp()),
             // The probe may have reached a deposed primary, which lacks acknowledged writes.
             ReadStep::ReadUnchanged(epoch, _) | ReadStep::ReadSnapshot(epoch, _)
-                if epoch != context.service.epoch =>
+                if epoch != context.service.epoch
+                    && !is_mutated("snapshot-trusts-deposed-probe") =>
             {
                 None
             }
+            ReadStep::ReadUnchanged(..) if is_mutated("quiet-read-ignores-changes") => {
+                Some(context.issue_timestamp())
+            }
             ReadStep::ReadUnchanged(_, timestamp) => Some(timestamp),
             ReadStep::ReadSnapshot(_, timestamp) | ReadStep::ReadStale(timestamp) => {
-                context.close_through(timestamp);
+                if !is_mutated("snapshot-closes-nothing") {
+                    context.close_through(timestamp);
+                }
                 Some(timestamp)
             }
             // Nobody vouches for the commits that an earlier primary has applied.
@@ -221,7 +228,13 @@ impl ReadShares {
         let is_unchanged_required = matches!(step, ReadStep::ReadUnchanged(..));
         let answer = if is_unchanged_required && lowest_vote.is_some() {
             ReadMessage::Outdated
-        } else if lowest_vote.is_some_and(|vote| vote < timestamp) {
+        } else if lowest_vote.is_some_and(|vote| vote < timestamp)
+            && !(if step == ReadStep::Probe {
+                is_mutated("probe-ignores-pending-intents")
+            } else {
+                is_mutated("read-ignores-pending-intents")
+            })
+        {
             return self.insert_share(context, request, operations, &accesses, deadline);
         } else if let ReadStep::ReadCut(cut) = step
             && !self.deciders.are_members(cut, &context.messenger.turn.cuts)
@@ -320,7 +333,12 @@ fn list_accesses<'a>(state: &PartitionState, operations: &'a [u8]) -> SmallVec<[
         let key = Key { group: operation.group, sort_key: operation.sort_key };
         let mut access = Access::new(key, rows.hash_group(key.group), Mode::Read);
         access.range = operation.get_scan().map(|scan| {
-            Box::new(KeyRange { start: scan.start.to_vec(), end: scan.end.map(<[u8]>::to_vec) })
+            let end = if is_mutated("range-ignores-pending-inserts") {
+                Some([scan.start, &[0]].concat())
+            } else {
+                scan.end.map(<[u8]>::to_vec)
+            };
+            Box::new(KeyRange { start: scan.start.to_vec(), end })
         });
         accesses.push(access);
     }

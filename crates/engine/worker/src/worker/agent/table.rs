@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use std::collections::BTreeSet;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::control::{AgentMessage, TableUpdate, TableVersion};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::routing::Route;
@@ -43,7 +44,8 @@ pub(super) fn fence_primaries_in_range(context: &mut AgentContext<'_>, indexes: 
         .filter_map(|replica| {
             let id = replica.get_partition();
             let route = environment.view.routing.get_route(id)?;
-            let is_higher = route.version.epoch.get_lineage() > replica.get_epoch().get_lineage();
+            let is_higher = route.version.epoch.get_lineage() > replica.get_epoch().get_lineage()
+                && !is_mutated("route-does-not-fence");
             is_higher.then(|| (id, route.clone()))
         })
         .collect();

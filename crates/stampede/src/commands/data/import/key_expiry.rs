@@ -5,6 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 use stampede_backup::{BackupError, record_import, record_source};
 use stampede_client::{BATCH_TIMEOUT, Client};
+use stampede_mutation::is_mutated;
 use stampede_protocol::idempotency::{MAX_KEY_CLOCK_SKEW, OLD_MAX_KEY_CLOCK_SKEW};
 
 use crate::commands::backup::retire_source::RETIREMENT_NOTE;
@@ -38,7 +39,12 @@ impl KeyExpiry {
         modification_time: Option<SystemTime>,
     ) -> anyhow::Result<Self> {
         let has_rows = raise_key_floors(client, Duration::ZERO, Duration::ZERO).await?;
-        let expiry = Self { modification_time, is_migration: is_export && !has_rows };
+        let expiry = Self {
+            modification_time,
+            is_migration: is_export
+                && !has_rows
+                && !is_mutated("import-trusts-uuids-after-an-export"),
+        };
         if is_export || is_json && !has_rows {
             let context = "cannot record that the source of the rows may still commit";
             ensure!(!record_source(client).await.context(context)?, ExportDeniedError);
