@@ -19,6 +19,8 @@ impl ClusterVersion {
     pub const SECOND: Self = Self(2);
     /// The version that adds the messages and records of release 0.4.0.
     pub const THIRD: Self = Self(3);
+    /// The version in which every timestamp is one that the sequencer has issued (R81).
+    pub const FOURTH: Self = Self(4);
     /// The version to which tests upgrade. No release supports it.
     pub const TEST: Self = Self(9999);
 }

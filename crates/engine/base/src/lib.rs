@@ -8,6 +8,7 @@ mod byte_queue;
 mod coverage_marks;
 mod cuts;
 mod disk_batch;
+mod fetch;
 mod hash_index;
 mod lifetime_clock;
 mod memory_share;
@@ -26,6 +27,7 @@ pub use cuts::{
     SharedCuts,
 };
 pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, SyncReport};
+pub use fetch::{FetchQueue, FetchTicket, Fetches};
 pub use hash_index::{HashIndex, KeyHash};
 pub use lifetime_clock::{LifetimeClock, RateSample};
 pub use memory_share::MemoryShare;

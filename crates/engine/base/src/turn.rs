@@ -13,8 +13,8 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::wall_clock::{ClockErrors, MAX_COMMIT_CLOCK_LEAD, WallClockReading};
 
 use crate::{
-    AgreedClock, CoverageMarks, CutStatus, LifetimeClock, MIN_CUT_PERIOD, MemoryShare, Pressure,
-    RateSample, Resources, Settings, SharedCuts, TransactionMetrics,
+    AgreedClock, CoverageMarks, CutStatus, Fetches, LifetimeClock, MIN_CUT_PERIOD, MemoryShare,
+    Pressure, RateSample, Resources, Settings, SharedCuts, TransactionMetrics,
 };
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
@@ -33,6 +33,8 @@ pub struct Turn {
     pub lifetime_clock: LifetimeClock,
     /// The source of votes and commit timestamps.
     pub commit_clock: CommitClock,
+    /// The requests to the sequencer, and their results.
+    pub fetches: Fetches,
     /// A restart election in which this server votes raises the winner's clock at least to this (R28).
     pub durable_ceiling: CommitTimestamp,
     /// The cuts of the server, which all of its workers share.
@@ -79,6 +81,7 @@ impl Turn {
             agreed_clock: AgreedClock::default(),
             lifetime_clock: LifetimeClock::new(now),
             commit_clock: CommitClock::default(),
+            fetches: Fetches::default(),
             durable_ceiling: CommitTimestamp::ZERO,
             cuts: Arc::default(),
             hidden_timestamp: None,
