@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::DirBuilder;
+use std::future::ready;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{GetResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::local_file::write_file;
@@ -267,7 +268,7 @@ impl Location {
         let parse_name = move |name: String| {
             let is_exact =
                 |&sequence: &u64| chain.locate_manifest(sequence).filename() == Some(&name);
-            std::future::ready(Ok(name.parse().ok().filter(is_exact)))
+            ready(Ok(name.parse().ok().filter(is_exact)))
         };
         let offset =
             first_sequence.checked_sub(1).map_or("0".to_owned(), |last| format!("{last:012}"));
@@ -367,12 +368,8 @@ impl Location {
     /// Returns the verified content of the object `path`, and its checksum.
     pub(super) async fn read_object(&self, path: Path) -> Result<(Vec<u8>, u64), BackupError> {
         let read_bytes = || async {
-            match self.store.get(&path).await {
-                Err(object_store::Error::NotFound { .. }) => {
-                    Err(create_damage_error(&path, "is missing"))
-                }
-                result => Ok(result?.bytes().await?),
-            }
+            let object = self.find_object(&path).await?;
+            Ok(object.ok_or_else(|| create_damage_error(&path, "is missing"))?.bytes().await?)
         };
         let bytes = retry_read(read_bytes).await?;
         let task = tokio::task::spawn_blocking(move || decode_object(&path, &bytes));
@@ -471,10 +468,30 @@ impl Location {
     }
 
     pub(super) async fn has_object(&self, path: &Path) -> Result<bool, BackupError> {
+        Ok(self.find_object(path).await?.is_some())
+    }
+
+    /// Starts to read the object `path`. Returns `None` if it is absent.
+    async fn find_object(&self, path: &Path) -> Result<Option<GetResult>, BackupError> {
         match self.store.get(path).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
-            result => Ok(result.map(|_| true)?),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            // A store may answer an absent key with 403 unless the caller can list the whole bucket.
+            Err(object_store::Error::PermissionDenied { .. })
+                if !retry_read(|| self.is_listed(path)).await? =>
+            {
+                Ok(None)
+            }
+            result => Ok(Some(result?)),
         }
+    }
+
+    /// Returns whether a listing has `path`. The listing starts just before that key, and ends at it.
+    async fn is_listed(&self, path: &Path) -> Result<bool, BackupError> {
+        let key = path.as_ref();
+        let parent = key.rsplit_once('/').map(|(parent, _)| Path::from(parent));
+        let objects = self.store.list_with_offset(parent.as_ref(), &key[..key.len() - 1].into());
+        let mut later_objects = objects.try_filter(|object| ready(object.location >= *path));
+        Ok(later_objects.try_next().await?.is_some_and(|object| object.location == *path))
     }
 
     pub(super) async fn delete_chain(&self, chain: Chain) -> Result<(), BackupError> {
@@ -543,35 +560,12 @@ mod tests {
         }
     }
 
-    /// Answers the requests of one connection after the other, and cuts every other response with a body short.
-    async fn serve_truncated_responses(listener: tokio::net::TcpListener, object: Vec<u8>) {
+    /// Returns a bucket on a mock of S3. `respond` maps a request's head to the status, the body, and the number
+    /// of its bytes to send.
+    async fn start_mock(
+        mut respond: impl FnMut(&str) -> (u16, Vec<u8>, usize) + Send + 'static,
+    ) -> Location {
         use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-        let mut is_truncated = false;
-        loop {
-            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
-            let mut request = String::new();
-            while !request.ends_with("\r\n\r\n") {
-                assert!(socket.read_line(&mut request).await.unwrap() > 0);
-            }
-            let (status, body) = match request {
-                request if request.contains("list-type") => {
-                    (200, &b"<ListBucketResult></ListBucketResult>"[..])
-                }
-                request if request.contains("/object") => (200, &object[..]),
-                _ => (404, &[][..]),
-            };
-            is_truncated ^= !body.is_empty();
-            let length = body.len();
-            let head = format!(
-                "HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n"
-            );
-            let body = &body[..if is_truncated { length / 2 } else { length }];
-            socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
-        }
-    }
-
-    #[tokio::test]
-    async fn truncated_listings_and_objects_are_read_again() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         #[allow(deprecated, reason = "the servers use the same provider")]
         rustls::crypto::ring::default_provider().install_default().ok();
@@ -581,14 +575,73 @@ mod tests {
             .with_access_key_id("test")
             .with_secret_access_key("test")
             .with_bucket_name("backups");
-        let location = Location { store: Arc::new(builder.build().unwrap()), directory: None };
+        tokio::spawn(async move {
+            loop {
+                let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+                let mut request = String::new();
+                while !request.ends_with("\r\n\r\n") {
+                    assert!(socket.read_line(&mut request).await.unwrap() > 0);
+                }
+                let (status, body, sent_length) = respond(&request);
+                let head = format!(
+                    "HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
+                    body.len()
+                );
+                socket.write_all(&[head.as_bytes(), &body[..sent_length]].concat()).await.unwrap();
+            }
+        });
+        Location { store: Arc::new(builder.build().unwrap()), directory: None }
+    }
+
+    #[tokio::test]
+    async fn truncated_listings_and_objects_are_read_again() {
         let object = Vec::from_iter(Object::encode(b"records").payload.into_iter().flatten());
-        tokio::spawn(serve_truncated_responses(listener, object));
+        let mut is_truncated = false;
+        let location = start_mock(move |request| {
+            let (status, body) = match request {
+                _ if request.contains("list-type") => {
+                    (200, b"<ListBucketResult></ListBucketResult>".to_vec())
+                }
+                _ if request.contains("/object") => (200, object.clone()),
+                _ => (404, Vec::new()),
+            };
+            is_truncated ^= !body.is_empty();
+            let sent_length = if is_truncated { body.len() / 2 } else { body.len() };
+            (status, body, sent_length)
+        })
+        .await;
         assert_eq!(location.list_chains().await.unwrap(), []);
         assert!(location.list_manifests(Chain(1)).await.unwrap().is_empty());
         assert!(location.list_changes(Chain(1), 0).await.unwrap().is_empty());
         assert_eq!(location.find_last_sequence(Chain(1)).await.unwrap(), None);
         assert_eq!(location.read_object("object".into()).await.unwrap().0, b"records");
+    }
+
+    #[tokio::test]
+    async fn denied_read_means_absence_only_for_an_unlisted_key() {
+        let location = start_mock(|request| {
+            if !request.contains("list-type") {
+                return (403, Vec::new(), 0);
+            }
+            let describe_object = |sequence| {
+                let key = Chain(1).locate_manifest(sequence);
+                format!(
+                    "<Contents><Key>{key}</Key><Size>1</Size>\
+                     <LastModified>2027-01-10T00:00:00Z</LastModified></Contents>"
+                )
+            };
+            let contents = String::from_iter([0, 2].map(describe_object));
+            let body = format!("<ListBucketResult>{contents}</ListBucketResult>");
+            (200, body.clone().into(), body.len())
+        })
+        .await;
+        for sequence in [1, 3] {
+            let path = Chain(1).locate_manifest(sequence);
+            assert!(!location.has_object(&path).await.unwrap());
+            assert!(matches!(location.read_object(path).await, Err(BackupError::Damaged(_))));
+        }
+        let error = location.has_object(&Chain(1).locate_manifest(2)).await.unwrap_err();
+        assert!(matches!(error, BackupError::Store(object_store::Error::PermissionDenied { .. })));
     }
 
     #[test]
