@@ -1,6 +1,6 @@
-"""Version 0.2.0 is upgraded one server at a time, rolled back, upgraded again and finalized under load.
+"""Version 0.3.0 is upgraded one server at a time, rolled back, upgraded again and finalized under load.
 
-A continuous backup, a standby, a feed's consumer and a client of 0.2.0 run throughout. At the end the source, the
+A continuous backup, a standby, a feed's consumer and a client of 0.3.0 run throughout. At the end the source, the
 restored backup, the promoted standby and the feed must all hold exactly the committed orders.
 """
 
@@ -26,7 +26,7 @@ from standby_support import (
     wait_until,
 )
 
-OLD_BINARY = os.environ["STAMPEDE_6C2C1C5"]
+OLD_BINARY = os.environ["STAMPEDE_82086D5"]
 WRITER_COUNT, ITEM_COUNT, INITIAL_STOCK = 8, 4, 10**6
 SERVER_ARGUMENTS = ["--shutdown-delay-ms", 0]
 
@@ -55,7 +55,7 @@ def create_checkout(order_id):
 
 
 class Load:
-    """Resends each checkout under its key until it has committed. The first writer is the command of 0.2.0."""
+    """Resends each checkout under its key until it has committed. The first writer is the command of 0.3.0."""
 
     def __init__(self, cluster):
         self.cluster, self.orders, self.errors, self.is_running = cluster, [], [], True
@@ -207,9 +207,8 @@ def main():
             replace_program(cluster, binary, signal_number)
     for cluster in standby, source:
         cluster.check_command("upgrade", "finalize")
-        assert (
-            json.loads(cluster.check_command("upgrade", "status", "--json"))["active_version"] == 2
-        )
+        status = json.loads(cluster.check_command("upgrade", "status", "--json"))
+        assert status["active_version"] == status["servers"][0]["versions"]["supported"]["max"]
     load.wait_for_commits()
     for process in copies:
         assert process.poll() is None, read_output(process)[-800:]

@@ -5,6 +5,8 @@ mod false_conditions;
 mod format_5;
 mod format_6;
 mod future_uuids;
+mod generator;
+mod holds;
 
 use std::fs;
 

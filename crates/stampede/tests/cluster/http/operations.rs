@@ -1,6 +1,7 @@
 //! The status of the cluster, migration and the probes.
 
 use serde_json::{Value, json};
+use stampede_protocol::cluster_version::VersionRange;
 use stampede_protocol::id::PartitionId;
 
 use super::{HttpClient, assert_error};
@@ -43,7 +44,11 @@ async fn finalize_without_an_upgrade_returns_the_active_version() {
     for (code, status) in
         [http.get("/v1/upgrade").await, http.post("/v1/upgrade/finalize", json!({})).await]
     {
-        assert_eq!((code, &status["active_version"]), (200, &json!(2)), "{status}");
+        assert_eq!(
+            (code, &status["active_version"]),
+            (200, &json!(VersionRange::SUPPORTED.max)),
+            "{status}"
+        );
         assert_eq!(status["servers"].as_array().unwrap().len(), 3);
     }
 }

@@ -21,7 +21,8 @@ use super::format_5::{
     FORMAT_5_FIXTURE, audit_inventory_feed, audit_keys, audit_keys_from_before_the_upgrade,
     audit_ledger_feed,
 };
-use super::format_6::FORMAT_6_FIXTURE;
+use super::format_6::{FORMAT_6_FIXTURE, VERSION_2_FIXTURE};
+use super::holds::audit_holds;
 use crate::backup::export_lines;
 use crate::feeds::drain_feed;
 use crate::harness::{TEST_TIMEOUT, TestCluster, resume_feed, run_on_cluster, wait_until};
@@ -29,14 +30,14 @@ use crate::harness::{TEST_TIMEOUT, TestCluster, resume_feed, run_on_cluster, wai
 const FORMAT_3_FIXTURE: &str = "release-0.1.0";
 const FORMAT_4_FIXTURE: &str = "format-4";
 /// The feed of [`FORMAT_4_FIXTURE`] has acknowledged the orders below this number.
-const FIRST_FEED_ORDER: usize = 20;
+pub const FIRST_FEED_ORDER: usize = 20;
 const SEGMENT_BYTES: u64 = 32 << 20;
-const INITIAL_STOCK: i64 = 1000;
-const CART_COUNT: usize = 400;
+pub const INITIAL_STOCK: i64 = 1000;
+pub const CART_COUNT: usize = 400;
 const ORDER_TTL_MS: u64 = 3_600_000;
 
 /// Returns the transaction that the fixture's clients sent as checkout `number`.
-fn create_checkout(number: usize) -> Transaction {
+pub fn create_checkout(number: usize) -> Transaction {
     let mut checkout = Transaction::new();
     checkout.update(("stock", &format!("item-{}", number % 3))).add("available", -1).if_field(
         "available",
@@ -194,7 +195,10 @@ async fn audit_feeds_and_keys(fixture: &str, cluster: &TestCluster, orders: &BTr
     if fixture == FORMAT_5_FIXTURE {
         audit_inventory_feed(&client, &numbers).await;
         audit_ledger_feed(&client).await;
-        audit_keys(cluster).await;
+        audit_keys(fixture, cluster).await;
+    } else if fixture == VERSION_2_FIXTURE {
+        audit_keys(fixture, cluster).await;
+        audit_holds(cluster).await;
     }
 }
 
@@ -218,7 +222,7 @@ async fn check_upgraded_cluster(fixture: &str, mut cluster: TestCluster) {
     write.put(("catalog", "prices"), &Row::new());
     client.execute(&write).await.unwrap();
     let has_expired = async || export_lines(&cluster, &["--table", "leases"]).await.is_empty();
-    wait_until("the lease of 1.5 s has expired", has_expired).await;
+    wait_until("the short leases have expired", has_expired).await;
 
     // The logs now have segments of both formats.
     cluster.kill_all();
@@ -246,6 +250,11 @@ async fn crashed_cluster_of_format_5_opens_whole() {
 #[tokio::test]
 async fn crashed_cluster_of_format_6_opens_whole() {
     check_upgrade(FORMAT_6_FIXTURE, install_fixture(FORMAT_6_FIXTURE).await).await;
+}
+
+#[tokio::test]
+async fn crashed_cluster_of_cluster_version_2_opens_whole() {
+    check_upgrade(VERSION_2_FIXTURE, install_fixture(VERSION_2_FIXTURE).await).await;
 }
 
 /// Kills all servers during the first checkpoint cycle, and again once images have replaced the old segments.
@@ -352,4 +361,9 @@ async fn backup_of_format_3_is_restored_whole() {
 #[tokio::test]
 async fn backup_of_format_4_is_restored_whole() {
     check_restore(FORMAT_6_FIXTURE).await;
+}
+
+#[tokio::test]
+async fn backup_of_cluster_version_2_is_restored_whole() {
+    check_restore(VERSION_2_FIXTURE).await;
 }

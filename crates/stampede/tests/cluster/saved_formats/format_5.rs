@@ -1,4 +1,4 @@
-//! The idempotency keys and feeds that only the fixture of directory format 5 has.
+//! The idempotency keys and feeds of the fixture of directory format 5. Those from release 0.3.0 on have such keys too.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -22,7 +22,7 @@ fn read_fixture_file(name: &str) -> Vec<u8> {
 
 /// Returns the transaction that was sent under the key `name`. Its condition is true now, so a
 /// forgotten key of any outcome would commit.
-fn create_payment(name: &str) -> Transaction {
+pub fn create_payment(name: &str) -> Transaction {
     let mut payment = Transaction::new();
     payment.update(("payments", "ann", name)).add("count", 1);
     payment.check(("blocks", "ann")).if_exists(false);
@@ -30,7 +30,7 @@ fn create_payment(name: &str) -> Transaction {
 }
 
 /// Returns whether the payment under `key` is a replay, or its error code.
-async fn resend_payment(
+pub async fn resend_payment(
     client: &Client,
     key: IdempotencyKey,
     is_interactive: bool,
@@ -49,9 +49,11 @@ async fn resend_payment(
 }
 
 /// Asserts that a resend and a status query repeat the outcome of each key in `keys.txt`.
-pub async fn audit_keys(cluster: &TestCluster) {
+pub async fn audit_keys(fixture: &str, cluster: &TestCluster) {
     let client = cluster.connect().await;
-    for line in String::from_utf8(read_fixture_file("keys.txt")).unwrap().lines() {
+    for line in
+        fs::read_to_string(format!("{FIXTURE_DIRECTORY}/{fixture}/keys.txt")).unwrap().lines()
+    {
         let [name, scope, retention_s, outcome] =
             Vec::from_iter(line.split(' ')).try_into().unwrap();
         let retention = retention_s.parse().ok().map(Duration::from_secs);

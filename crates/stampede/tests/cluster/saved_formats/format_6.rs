@@ -1,4 +1,4 @@
-//! The continuous backup and the standby of release 0.2.0 open, and continue from their source.
+//! The continuous backup and the standby of releases 0.2.0 and 0.3.0 open, and continue from their source.
 
 use std::collections::BTreeSet;
 use std::process::Stdio;
@@ -13,7 +13,7 @@ use crate::harness::{
 };
 
 pub const FORMAT_6_FIXTURE: &str = "release-0.2.0";
-const STANDBY_FIXTURE: &str = "release-0.2.0/standby";
+pub const VERSION_2_FIXTURE: &str = "release-0.3.0";
 /// The continuous backup and the standby had stored the checkouts below this number.
 const COPIED_CHECKOUT_COUNT: usize = 300;
 
@@ -35,15 +35,14 @@ async fn restore_orders(location: &str) -> BTreeSet<usize> {
     audit_rows(&cluster).await
 }
 
-#[tokio::test]
-async fn continuous_backup_is_restored_and_continued() {
+async fn check_continuous_backup(fixture: &str) {
     let directory = tempfile::tempdir().unwrap();
     let location = format!("{}/continuous", directory.path().display());
-    let fixture = format!("{FIXTURE_DIRECTORY}/{FORMAT_6_FIXTURE}/continuous");
-    assert!(Command::new("cp").args(["-r", &fixture, &location]).status().await.unwrap().success());
+    let saved = format!("{FIXTURE_DIRECTORY}/{fixture}/continuous");
+    assert!(Command::new("cp").args(["-r", &saved, &location]).status().await.unwrap().success());
     assert!(restore_orders(&location).await.is_superset(&(0..COPIED_CHECKOUT_COUNT).collect()));
 
-    let source = start_fixture(FORMAT_6_FIXTURE).await;
+    let source = start_fixture(fixture).await;
     let orders = audit_rows(&source).await;
     let mut backup = spawn_command(&source, &["backup", "--follow", "--output", &location]);
     let mut marker = Transaction::new();
@@ -59,25 +58,44 @@ async fn continuous_backup_is_restored_and_continued() {
     assert_eq!(restore_orders(&location).await, orders);
 }
 
-#[tokio::test]
-async fn standby_is_promoted_without_its_source() {
-    let standby = start_fixture(STANDBY_FIXTURE).await;
+async fn check_promotion(fixture: &str) {
+    let standby = start_fixture(&format!("{fixture}/standby")).await;
     let promote = ["standby", "promote", "--cluster", &standby.get_addresses().join(",")];
     assert_command_fails(&promote, "--source-stopped").await;
     run_on_cluster(&standby, &["standby", "promote", "--source-stopped"]).await;
     assert!(audit_rows(&standby).await.is_superset(&(0..COPIED_CHECKOUT_COUNT).collect()));
 }
 
-#[tokio::test]
-async fn standby_continues_and_switches_over() {
-    let source = start_fixture(FORMAT_6_FIXTURE).await;
-    let standby = start_fixture(STANDBY_FIXTURE).await;
+async fn check_switchover(fixture: &str) {
+    let source = start_fixture(fixture).await;
+    let standby = start_fixture(&format!("{fixture}/standby")).await;
     let (orders, addresses) = (audit_rows(&source).await, source.get_addresses().join(","));
-    assert!(orders.is_superset(&select_numbers(FORMAT_6_FIXTURE, &["saved", "acknowledged"])));
+    assert!(orders.is_superset(&select_numbers(fixture, &["saved", "acknowledged"])));
     let _follower = spawn_command(&standby, &["standby", "--source", &addresses]);
     for cluster in [&source, &standby] {
         run_on_cluster(cluster, &["upgrade", "finalize"]).await;
     }
     run_on_cluster(&standby, &["standby", "switchover", "--source", &addresses]).await;
     assert_eq!(audit_rows(&standby).await, orders);
+}
+
+#[tokio::test]
+async fn continuous_backup_is_restored_and_continued() {
+    for fixture in [FORMAT_6_FIXTURE, VERSION_2_FIXTURE] {
+        check_continuous_backup(fixture).await;
+    }
+}
+
+#[tokio::test]
+async fn standby_is_promoted_without_its_source() {
+    for fixture in [FORMAT_6_FIXTURE, VERSION_2_FIXTURE] {
+        check_promotion(fixture).await;
+    }
+}
+
+#[tokio::test]
+async fn standby_continues_and_switches_over() {
+    for fixture in [FORMAT_6_FIXTURE, VERSION_2_FIXTURE] {
+        check_switchover(fixture).await;
+    }
 }

@@ -11,7 +11,7 @@ use tokio::process::{Child, Command};
 use super::FIXTURE_DIRECTORY;
 use crate::harness::{EXECUTABLE, TestCluster, create_increment, run_on_cluster};
 
-fn format_uuid(time: SystemTime) -> String {
+pub fn format_uuid(time: SystemTime) -> String {
     let date_ms = time.duration_since(UNIX_EPOCH).unwrap().as_millis();
     format!("{:08x}-{:04x}-7000-8000-000000000000", date_ms >> 16, date_ms & 0xffff)
 }
