@@ -1,7 +1,7 @@
 """Runs the scripts that test on real servers what the simulator cannot.
 
-A script exits with 1 while its bug exists. Those that the manual links to are expected failures.
-Many depend on timing, so one of those may pass. Every other result fails the run.
+A script exits with 1 while its bug exists. Those in known_issues/ are expected failures. Many of
+them depend on timing, so one may pass. The scripts of all other directories must pass.
 """
 
 import os
@@ -16,25 +16,15 @@ from pathlib import Path
 import pytest
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
-PAGES = "".join(path.read_text() for path in (ROOT_DIRECTORY / "docs").glob("*.md"))
-SCRIPTS = sorted(set(re.findall(r"(reproductions/\w+/\w+\.py)\)", PAGES)))
-# These must pass. They need a full file system, a slow link, real clocks and threads, or a release.
-FIXED_SCRIPTS = [
-    "reproductions/access/large_http_reads_block_other_callers.py",
-    "reproductions/anomalies/clock_step_breaks_restore_to_time.py",
-    "reproductions/commit/paused_server_backdates_commits.py",
-    "reproductions/disks/replay_exceeds_memory_limit.py",
-    "reproductions/network/slow_server_stalls_other_partitions.py",
-    "reproductions/reads/feed_backlog_of_hot_rows_deposes_primaries.py",
-    "reproductions/reads/feed_backlog_of_inserts_deposes_primaries.py",
-    "reproductions/reads/feed_catch_up_exceeds_memory_limit.py",
-    "reproductions/recovery/as_of_omits_acknowledged.py",
-    "reproductions/recovery/second_signal_voids_final_checkpoint.py",
-    "reproductions/standby/restore_of_oversized_row_fails_midway.py",
-    "reproductions/standby/rolling_upgrade.py",
-    "reproductions/standby/upgrade_turns_aborted_into_expired.py",
-    "reproductions/storage/full_disk_fetch_starves_under_writes.py",
+PATHS = sorted(ROOT_DIRECTORY.glob("reproductions/*/*.py"))
+IMPORTED_MODULES = set(
+    re.findall(r"^from (\w+) import", "".join(path.read_text() for path in PATHS), re.MULTILINE)
+)
+SCRIPTS = [
+    str(path.relative_to(ROOT_DIRECTORY)) for path in PATHS if path.stem not in IMPORTED_MODULES
 ]
+KNOWN_ISSUE_SCRIPTS = [script for script in SCRIPTS if "/known_issues/" in script]
+FIXED_SCRIPTS = [script for script in SCRIPTS if script not in KNOWN_ISSUE_SCRIPTS]
 CORES_PER_SCRIPT = 4
 TIMEOUT_S = 240
 # The machine is too slow for the load that triggers an open bug.
@@ -110,17 +100,9 @@ def script_runs(request):
     executor.shutdown(cancel_futures=True)
 
 
-def test_linked_scripts_exist():
-    assert [script for script in SCRIPTS if not (ROOT_DIRECTORY / script).is_file()] == []
-
-
-def test_every_script_runs():
-    paths = ROOT_DIRECTORY.glob("reproductions/*/*.py")
-    imports = "".join(path.read_text() for path in ROOT_DIRECTORY.glob("reproductions/*/*.py"))
-    scripts = [path for path in paths if f"from {path.stem} import" not in imports]
-    assert sorted(str(path.relative_to(ROOT_DIRECTORY)) for path in scripts) == sorted(
-        SCRIPTS + FIXED_SCRIPTS
-    )
+def test_manual_lists_each_known_issue():
+    page = (ROOT_DIRECTORY / "docs/known-issues.md").read_text()
+    assert [script for script in KNOWN_ISSUE_SCRIPTS if script not in page] == []
 
 
 @pytest.mark.parametrize("check_result", [check_fixed_issue, check_known_issue])
@@ -139,6 +121,6 @@ def test_fixed_issue(script, script_runs):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and network faults need root")
-@pytest.mark.parametrize("script", SCRIPTS)
+@pytest.mark.parametrize("script", KNOWN_ISSUE_SCRIPTS)
 def test_known_issue(script, script_runs):
     check_known_issue(script_runs[script].result())

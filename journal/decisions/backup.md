@@ -1,5 +1,9 @@
 # Backup, restore and export
 
+Date: 2027-01-06. Area: storage. Status: current.
+
+A cut by markers, whose intents are settled outside the cluster.
+
 ## Problem
 
 A backup must hold whole transactions without pausing 4,096 partitions. A restore must not let a partition that is still

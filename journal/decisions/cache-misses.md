@@ -1,5 +1,9 @@
 # The stalls of twenty workers
 
+Date: 2027-01-08. Area: CPU and network. Status: current.
+
+The engine's own tables are prefetched too, for 4%. The roofline from what a transaction must do.
+
 ## Problem
 
 Fewer instructions had bought little time ([the transaction path](transaction-path.md)), and the profile by function was flat. So we listed

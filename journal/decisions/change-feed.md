@@ -1,5 +1,9 @@
 # The change feed
 
+Date: 2027-01-08. Area: limits, interfaces and operation. Status: current.
+
+A queue of changes in the replicated state; scans whose cursor survives a failover.
+
 ## The problem
 
 A shop must act on each order, and could find new ones only by exporting the cluster. A feed must miss nothing across failovers,

@@ -1,5 +1,9 @@
 # One client core for five languages
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+One `Call` for five languages, which the simulator runs; JSON messages as the boundary of the bindings.
+
 ## Problem
 
 `ClientMachine` held routing and retries, but resends, feeds and scans were async code on tokio's clock and tasks, so the simulator ran none of them.

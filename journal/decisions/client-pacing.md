@@ -1,5 +1,9 @@
 # Pacing in the client
 
+Date: 2027-01-08. Area: CPU and network. Status: current.
+
+The send policy in clients took the median on 64 servers from 44 to 31 ms. Request windows keep an overloaded network from collapsing.
+
 **Problem.** A client wrote every request at once, so benchmarks set a send interval by hand. And an overloaded network
 collapsed: a server neither sees nor can refuse what queues in front of it.
 

@@ -1,5 +1,9 @@
 # The client: failure detection, resends and cost
 
+Date: 2027-01-06. Area: limits, interfaces and operation. Status: current.
+
+One state machine that probes instead of resending. A blocking Python request went from 140 to 79 us of CPU.
+
 ## Problem
 
 Commits must resume within 100 ms of a kill and 300 ms of a silent failure, also when the dead

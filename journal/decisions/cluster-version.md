@@ -1,5 +1,9 @@
 # The cluster version
 
+Date: 2027-01-09. Area: replication and placement. Status: current.
+
+One commit activates a version, which then travels ahead of the data. A graceful stop paces its handovers.
+
 **Problem.** The handshake demanded equal peer protocols, so every upgrade was a full stop. A new server took the refusal of its probes
 for silence and converted its directory, after which neither release could use it beside the running cluster.
 

@@ -1,5 +1,9 @@
 # Commit by votes
 
+Date: 2027-01-08. Area: transactions. Status: current.
+
+Three hops. The prototype has a 30 to 55% lower median, but no failure handling.
+
 **Problem.** With direct attempts and forwarded outputs, a checkout takes five hops and two syncs in a row, because the home
 decides last. If every partition logs an intent and votes to the client, it takes three hops and one sync. The price is an intent on
 the hottest row for each of its checkouts. [Commit protocol](commit-protocol.md) rejected that on paper.

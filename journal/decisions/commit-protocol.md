@@ -1,5 +1,9 @@
 # The commit protocol
 
+Date: 2027-01-06. Area: transactions. Status: current.
+
+Two-phase commit in which the partition of the hottest row decides last, and so never locks it across a round trip.
+
 ## Problem
 
 One transaction in five spans partitions, and those are the ones that touch the hottest rows. The protocol

@@ -1,5 +1,9 @@
 # Commit timestamps
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+One hybrid logical clock gives the serial order and the commit time.
+
 ## Problem
 
 Nothing recorded the serial order of transactions. A feed had to infer it from each partition's log, and could exchange the ids of equal

@@ -1,5 +1,9 @@
 # Collapse under contention
 
+Date: 2027-01-08. Area: transactions. Status: current.
+
+Why contended baskets collapsed after a short fault: status messages, not wounds.
+
 ## Problem
 
 Half of the transactions read 20 Zipf-distributed rows and half add to 20. At 2,000 a second, a sixth of what

@@ -1,5 +1,9 @@
 # Continuous backup, and cuts at a timestamp
 
+Date: 2027-01-09. Area: storage. Status: current.
+
+A cut at a commit timestamp replaces the markers, so a running backup restores any time.
+
 ## Problem
 
 The only backup was a full one, so an hour at 80,000 checkouts a second exposed 288 million of them, and no mistake could be undone. Its

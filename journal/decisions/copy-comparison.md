@@ -1,5 +1,9 @@
 # Comparing the copies of a partition
 
+Date: 2027-01-08. Area: replication and placement. Status: current.
+
+Copies compare a digest of their records at one log index, without a pause.
+
 ## Problem
 
 A repeated forced recovery once left a copy that lacked acknowledged rows, and the cluster called it

@@ -1,5 +1,9 @@
 # Copysets: how many peers each server has
 
+Date: 2027-01-06. Area: replication and placement. Status: current.
+
+Twelve peers per server: of 64 servers, 20% of the pairs can stop a partition.
+
 ## Problem
 
 With random placement, 64 servers and 4,096 partitions, every server shares a partition with every server of the other

@@ -1,5 +1,9 @@
 # The cost of a production checkout
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+Cheaper keys and conditions saved 16% of a checkout. One sync, later commits and another home did not pay.
+
 ## Problem
 
 A checkout of `production-sale` took 124,000 instructions over its three copies, and one of `flash-sale` 51,000. The aim was to halve that, and to remove

@@ -1,5 +1,9 @@
 # The cost of a hold
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+A commit reuses the writes of its vote: 14% fewer instructions and 8% less time. A hold still costs about 2.6 plain checkouts.
+
 ## Problem
 
 A hold of 20 items over three warehouses should take at most 1.5 times the CPU time of a plain checkout of 20. [It took 3.1 times the instructions](holds.md), and nobody had timed it on real servers.

@@ -1,5 +1,9 @@
 # The cost of feeds and of reads at cuts
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+Append-only buffers for queued changes: the two feeds of a sale fell from 9,600 to 6,500 instructions per transaction.
+
 ## Problem
 
 Under callgrind, the state machines of `production-sale` took 43,400 instructions per transaction with its two feeds, and 33,800 without

@@ -1,5 +1,9 @@
 # Splitting the transaction crate
 
+Date: 2027-01-09. Area: testing and measuring. Status: current.
+
+Why feeds, scans and snapshots sit below the transaction crate, and what the move cost.
+
 ## Problem
 
 `stampede-transaction` had 22,000 lines and five jobs: transactions, feeds, table scans, the snapshots of backups, and

@@ -1,5 +1,9 @@
 # Types and exact cells in CSV import
 
+Date: 2027-01-08. Area: limits, interfaces and operation. Status: current.
+
+Input is kept exactly, or refused by name.
+
 ## Problem
 
 Types were inferred from the first 1,000 records, by majority. A barcode `0012345678905` in record 1,001

@@ -1,5 +1,9 @@
 # The encoding of rows and operations
 
+Date: 2027-01-06. Area: transactions. Status: current.
+
+Operations and rows are encoded once and read in place.
+
 ## Problem
 
 A transaction's operations are read by the client (to choose a home), the home (to validate, prefetch, split

@@ -1,5 +1,9 @@
 # Dated keys and absolute deadlines
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+A key holds its cluster, time and scope, and the server decides by one floor. With absolute deadlines, that ended seven wrong answers.
+
 Seven known wrong answers had one cause. A request did not say how old it was or which cluster it was for, so a client inferred that from four periods and two clocks, and the
 HTTP gateway from the idle time of a connection. Each had a script or an expected failure. An eighth was found by reading: a query without its `key_scope` cancelled the key in another partition, and answered `aborted`.
 

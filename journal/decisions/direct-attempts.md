@@ -1,5 +1,9 @@
 # The client sends the `Prepare`s
 
+Date: 2027-01-08. Area: transactions. Status: current.
+
+The client sends the `Prepare`s: the median on 64 machines fell from 41 to between 35 and 38 ms.
+
 **Problem.** A checkout took eight hops. The second only passed operations from the home to the participants, and it was
 work for the worker of the hottest row. Between machines a hop took about 4 ms.
 

@@ -1,5 +1,9 @@
 # The bandwidth of the log
 
+Date: 2027-01-06. Area: storage. Status: current.
+
+What the log and its checkpoints write, and how that was reduced.
+
 The pace and the compression have changed since: see [the cost of the disk path](disk-path-cost.md).
 
 ## Problem

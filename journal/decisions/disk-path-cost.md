@@ -1,5 +1,9 @@
 # The cost of the disk path
 
+Date: 2027-01-08. Area: storage. Status: current.
+
+Each disk mechanism alone. Compression saves a quarter of the bytes, and runs while a worker has CPU time to spare. An early sync raises the rate; the device limits a restart.
+
 ## Problem
 
 A profile at 150,000 tx/s gave LZ4 12% of the servers' CPU time, and checkpoints added 42% to the device's bytes. Several mechanisms of this

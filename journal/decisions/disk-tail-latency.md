@@ -1,5 +1,9 @@
 # The tail latency of disk durability
 
+Date: 2027-01-06. Area: storage. Status: current.
+
+Workers submit their syncs through io_uring: checkout p99 from 21 to between 8 and 13 ms.
+
 ## Problem
 
 At 400,000 tx/s on three servers of three cores, the checkout p99 was 2.4 ms with memory durability and 21 to 24 ms

@@ -1,5 +1,9 @@
 # Feeds in timestamp order, and the row history
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+A row history, and feeds that sort additions instead of delaying them.
+
 ## The problem
 
 A participant can apply an addition before one that precedes it in the serial order. A feed that queues each row as it is applied then shows rows that never existed.

@@ -1,5 +1,9 @@
 # The first second of a sale
 
+Date: 2027-01-09. Area: replication and placement. Status: current.
+
+Detection in samples of 10 ms, and handovers before copies.
+
 ## Problem
 
 The first move started about 300 ms after a load step. Saturation needed a busy fraction that is smoothed over 200 ms, and then 100 ms of queue.

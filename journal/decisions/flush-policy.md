@@ -1,5 +1,9 @@
 # Flush policy
 
+Date: 2027-01-06. Area: CPU and network. Status: current.
+
+When a worker writes. A minimum turn of 250 us took a transaction from 41 to 26 us of CPU.
+
 The mechanisms for a slow network below were later replaced by [one send policy](send-policy.md). The adaptive minimum turn was [removed](sustained-sale-latency.md).
 
 **Problem.** A worker that flushes at the end of every turn, and starts the next turn at once, makes small

@@ -1,5 +1,9 @@
 # Forced recovery and restore as elections
 
+Date: 2027-01-08. Area: replication and placement. Status: current.
+
+`recover` and `restore` are elections, so no epoch is taken twice.
+
 ## The problem
 
 `recover` and `restore` each made a replica the primary of the next *generation* without a vote. The number came from

@@ -1,5 +1,9 @@
 # Forwarded outputs
 
+Date: 2027-01-08. Area: replication and placement. Status: current.
+
+Backups send votes and replies on a slow network: from between 35 and 38 to 31 ms on 64 machines.
+
 ## Problem
 
 A held output takes three hops: the append, its acknowledgement and the output itself. A checkout has two such rounds. Between

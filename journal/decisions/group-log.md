@@ -1,5 +1,9 @@
 # A log per group of partitions
 
+Date: 2027-01-08. Area: replication and placement. Status: current.
+
+One log per group of partitions would gain at most a tenth, and was not built.
+
 ## Problem
 
 With 4,096 partitions a round carries about one entry, and each visit to a replica misses the cache. One log for all partitions of a

@@ -1,5 +1,9 @@
 # Checking histories, counters included
 
+Date: 2027-01-06. Area: testing and measuring. Status: current.
+
+Seeded faults on the real code, and a checker for counters as well as lists.
+
 ## The problem
 
 List-append histories make the order of writes visible, but an append takes an exclusive intent. They

@@ -1,5 +1,9 @@
 # A hold in one request
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+`first_of`, placeholders, `on_expire` and ordered failures: a hold of 20 items is one request, at 3.1 times the instructions of a plain checkout.
+
 ## The problem
 
 A shop built from the manual needed 41 attempts and 480 ms to take 20 items from the nearest warehouse. Its shorter retry loop told 37 of 2,260 double submissions "sold out" after their commit.

@@ -1,5 +1,9 @@
 # Hot rows
 
+Date: 2027-01-06. Area: transactions. Status: current.
+
+Escrow and wait queues. The queues alone took the simulated checkout p99 on skewed rows from 1,015 to 13 ms.
+
 ## Problem
 
 Thousands of checkouts a second decrement the same 50 rows, twice as many strict reads look at them, and all

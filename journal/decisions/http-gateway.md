@@ -1,5 +1,9 @@
 # The HTTP gateway
 
+Date: 2027-01-08. Area: limits, interfaces and operation. Status: current.
+
+Budgets for connections and memory, and one event loop per worker, which runs in that worker's thread under load: 18% more at saturation.
+
 ## Problem
 
 The gateway had no budget. Idle connections, which need no token, took the log's descriptors. Clients that stopped reading

@@ -1,5 +1,9 @@
 # Idempotency keys: true answers, size and cost
 
+Date: 2027-01-08. Area: transactions. Status: current.
+
+`aborted` only where it is proved. A packed table took a key from 181 to 35 bytes per copy.
+
 ## When is an absent key `aborted`?
 
 A status query inserted a cancellation if the key's row was absent, and answered `aborted`. A reproduction got that answer for

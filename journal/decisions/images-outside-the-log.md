@@ -1,5 +1,9 @@
 # Images outside the log
 
+Date: 2027-01-09. Area: storage. Status: current.
+
+One log record switches a partition to an image in free extents. Peak disk fell from 8.1 to 2.2 times the data.
+
 ## The problem
 
 Checkpoints and fetched images were records of the log. Freeing a segment therefore needed room for a whole cycle first: the reserve was twice the data, and a directory

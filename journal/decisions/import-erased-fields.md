@@ -1,5 +1,9 @@
 # A price list erased the other fields of its rows
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+A CSV import checks the stored rows, and then writes updates.
+
 ## Problem
 
 A model tester built a shop from the manual, and imported `sku,price` over 100,000 stock rows. Each record was a `put`, so every other field

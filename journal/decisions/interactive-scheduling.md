@@ -1,5 +1,9 @@
 # Scheduling interactive retries
 
+Date: 2027-01-06. Area: transactions. Status: current.
+
+One scheduler grants a retry all of its rows or none. Queues per row had saturated at 2,700 checkouts a second.
+
 ## Problem
 
 Interactive checkouts of 2 among 50 rows saturated near 2,700 a second with disk durability, and fell to 1,400 to

@@ -1,5 +1,9 @@
 # io_uring
 
+Date: 2027-01-06. Area: CPU and network. Status: current.
+
+epoll for sockets: io_uring saved 2 to 5% with few connections.
+
 **Problem.** A turn makes one `epoll_wait`, and one `read` and one `write` per active connection. io_uring
 could make all of them with one system call. It would need `unsafe` buffer ownership, a second path for TLS,
 and epoll as a fallback wherever a container's policy blocks it.

@@ -1,5 +1,9 @@
 # Keys and cursors of an earlier cluster
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+A restored cluster says `aborted` for a chosen key only once its source is retired, and a feed receipt names its log.
+
 A UUID or an undated key names no cluster, and neither did a feed's receipt. A cluster that continues another one answered for them as if it had seen every request.
 
 ## A source that still commits

@@ -1,5 +1,9 @@
 # Late reads take no locks
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+Reads that were merely slow took locks, which jammed the hot rows of large clusters.
+
 ## Problem
 
 On [64 machines](../measurements/cluster-runs-0.2.0.md), 8% of `production-sale` failed at 400,000 tx/s. A read that had no answer after its timeout took locks. Checkouts waited behind those locks while

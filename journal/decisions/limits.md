@@ -1,5 +1,9 @@
 # Limits on growth and on work
 
+Date: 2027-01-06. Area: limits, interfaces and operation. Status: current.
+
+Bounds on growth, and on the work of one transaction.
+
 ## A backup at its limit
 
 The memory and disk limits refused growth only at primaries. A server holds twice as much as a backup, and other

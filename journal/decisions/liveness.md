@@ -1,5 +1,9 @@
 # Liveness apart from slowness
 
+Date: 2027-01-09. Area: replication and placement. Status: current.
+
+Heartbeats have their own thread, and a slow server still counts for a quorum.
+
 ## Problem
 
 Pings shared the thread and the queues of the data, so each worker had to guess whether a delay was a crash, a queue or a long turn. It had four rules for a suspicion, and measured its own CPU time.

@@ -1,5 +1,9 @@
 # The load generator and its audit
 
+Date: 2027-01-06. Area: testing and measuring. Status: current.
+
+An audit that merges across generators; how Valkey is driven.
+
 ## An audit that merges
 
 A minute at 3 million transactions a second places 36 million orders, from generators on several

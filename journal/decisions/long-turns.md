@@ -1,5 +1,9 @@
 # Where a worker's time goes with 320 clients
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+The stages of a turn with 320 clients. Sweeps get phases, and direct attempts a condition; no order of the turn helps.
+
 ## Problem
 
 `production-sale` cost 48 us per transaction from 320 clients and 29 us from 8, although a bare read and write take 11. At 70% of its capacity a checkout took 4.4 ms.

@@ -1,5 +1,9 @@
 # The manual
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+User pages keep what changes a user's decision. Their details are here, for [transactions](details-transactions.md), [clients](details-clients.md), [the cluster](details-cluster.md), [protocols](details-protocols.md), [testing](details-testing.md), [benchmarks](details-benchmarks.md) and [storage](details-storage.md), with the [changes within 0.1.0](changes-within-0.1.0.md).
+
 **Problem.** The user pages had grown to about 34,000 words, and a design review found that they read like a compressed specification.
 Each feature had added its corner cases and tuning constants to the page of its topic, and each effort to shorten the pages had
 compressed the sentences instead of removing facts. There was no tutorial, the error codes were listed three times, and half of the

@@ -1,5 +1,9 @@
 # Many clients that do not pipeline
 
+Date: 2027-01-08. Area: limits, interfaces and operation. Status: current.
+
+What clients that do not pipeline cost; the reserve for outcomes; slow handshakes.
+
 ## Problem
 
 The benchmarks use a few clients with thousands of requests in flight. A shop may instead run thousands of processes with one each.

@@ -1,5 +1,9 @@
 # Migration: one stream, from a backup, with a small window
 
+Date: 2027-01-06. Area: replication and placement. Status: current.
+
+One stream from a backup instead of dirty rounds, so a copy ends at any write rate.
+
 Up to [the cutover between machines](#the-cutover-between-machines), measurements are from one 8-vCPU AMD EPYC virtual machine with four one-worker servers on loopback:
 
 ```sh

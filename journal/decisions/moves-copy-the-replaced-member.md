@@ -1,5 +1,9 @@
 # A move copies the member that it replaces
 
+Date: 2027-01-09. Area: replication and placement. Status: current.
+
+A move duplicates no copy, so it needs no comparison.
+
 ## Problem
 
 A move copied a backup and removed the primary, so it [had to compare all three copies](../bugs/placement/move-duplicates-diverged-copy.md) first. That was three more passes over the data,

@@ -1,5 +1,9 @@
 # Moves on stale reports, and the tail of a sale's start
 
+Date: 2027-01-09. Area: replication and placement. Status: current.
+
+Only servers with a new report receive load, and what is left of the tail of a sale.
+
 ## A low first second
 
 **Problem.** With seed 5, the first second of a contended overload committed 3,842 transactions, and each later one about 9,000.

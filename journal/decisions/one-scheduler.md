@@ -1,5 +1,9 @@
 # One scheduler for each worker
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+One controller derives the limits and the refusals from the rates of arrivals and completions. It replaced [refusal by the expected wait](shedding-by-expected-wait.md).
+
 ## Problem
 
 Seven adaptive limits could act on one checkout: two client windows, the limits by CPU time, by round latency and by turn time, and two limits on `Prepare`s. Each had its own measurement.

@@ -1,5 +1,9 @@
 # The order of additions under clock skew
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+A home raises its participants' clocks while it replicates, so a feed keeps the real-time order of each row with any clocks.
+
 ## Problem
 
 A home acknowledges an addition while its `Commit` is still on the way to the participant. A second client then adds to the same row, and gets a timestamp from the participant's clock.

@@ -1,5 +1,9 @@
 # Overload
 
+Date: 2027-01-06. Area: limits, interfaces and operation. Status: current.
+
+Admission limits the requests in flight, and queues the rest fairly.
+
 ## Problem
 
 At three times its capacity a cluster should keep committing near its maximum, refuse the rest explicitly, spare

@@ -1,5 +1,9 @@
 # Links that fail between healthy machines
 
+Date: 2027-01-06. Area: replication and placement. Status: current.
+
+Relays and proxies. A client's gap behind a failed link fell from 7.4 to 0.3 s.
+
 ## Problem
 
 [The independent check](../measurements/independent-check.md) found three network faults that paused commits for more than a

@@ -1,5 +1,9 @@
 # Periodic passes over all partitions stalled busy workers
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+Passes over all partitions, spread over turns, took 11% off a typical interval's checkout p99.
+
 ## Problem
 
 At 150,000 tx/s the checkout p99 of `production-sale` had a spike about once a second. [The previous trace](sustained-sale-latency.md) had found no periodic cause, because it summed each stage over a run.

@@ -1,5 +1,9 @@
 # The planner: reports, table updates and balancing
 
+Date: 2027-01-06. Area: replication and placement. Status: current.
+
+Full reports, logged routes, and a move as one logged record.
+
 ## Problem
 
 One planner must keep 1,000 servers' routing tables current, notice lost copies and hot spots, and survive its own failover, within 5% of a core

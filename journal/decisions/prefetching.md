@@ -1,5 +1,9 @@
 # Prefetching, and the instruction count
 
+Date: 2027-01-06. Area: CPU and network. Status: current.
+
+Cache misses of a batch overlap: about 230 ns each become 7.
+
 **Problem.** The `baseline` commit (6bfd6b0) sustained about 200,000 flash-sale transactions a second on
 6 cores, at 21.6 us of server CPU each, against a goal of 4 us.
 

@@ -1,5 +1,9 @@
 # Principals
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+One module maps each request to its permissions, for both ports.
+
 ## Problem
 
 There were three tokens. The storefront needed `read-write.token`, which can overwrite every price, and Prometheus needed

@@ -1,5 +1,9 @@
 # The production sale: its baseline, results and roofline
 
+Date: 2027-01-09. Area: CPU and network. Status: current.
+
+The main benchmark: a baseline of 50,000 tx/s against a roofline of 400,000.
+
 ## Problem
 
 Three servers of two cores carry 500,000 tx/s of `flash-sale`, and a tenth of that with a shop's baskets, quantities, cart views, keys,

@@ -1,5 +1,9 @@
 # Release builds are profile-guided
 
+Date: 2027-01-09. Area: CPU and network. Status: current.
+
+A committed profile saves 8 to 12% of the CPU time of every release build.
+
 ## Problem
 
 The production sale has a flat profile, so no single function is worth tuning. A script made a profile-guided build, but the

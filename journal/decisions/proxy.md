@@ -1,5 +1,9 @@
 # A proxy on each application host
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+Client connections become channels of one connection per server and token.
+
 ## Problem
 
 A request from a client that does not pipeline costs a server [about 14 us in its socket](long-turns.md), nearly all of it in the kernel's TCP path.

@@ -1,5 +1,9 @@
 # Readiness, signals and the log writer
 
+Date: 2027-01-08. Area: limits, interfaces and operation. Status: current.
+
+Ready means that the next server may be stopped.
+
 ## Readiness
 
 **Problem.** `/readyz` asked only whether the server had rejoined the partitions that named it. None names an empty

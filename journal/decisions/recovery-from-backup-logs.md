@@ -1,5 +1,9 @@
 # Recovery from the backups' logs
 
+Date: 2027-01-06. Area: transactions. Status: current.
+
+Intents and decisions are replicated state, so recovery is ordinary retransmission.
+
 ## Problem
 
 A primary dies with thousands of multi-partition commits in flight, some of them on one backup only. Each must

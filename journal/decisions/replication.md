@@ -1,5 +1,9 @@
 # Replication: where the implementation departs from textbook Raft
 
+Date: 2027-01-06. Area: replication and placement. Status: current.
+
+Where the implementation departs from textbook Raft.
+
 Each entry is a problem met while designing the state machine, and the option taken.
 
 **Acknowledgements after a sync.** The first sketch kept a durable index per replica and a queue of

@@ -1,5 +1,9 @@
 # Responses share writes under saturation
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+The responses of a saturated worker share writes and acknowledgements, at the cost of single reads.
+
 ## Problem
 
 With 320 clients at 150,000 tx/s, the writes to clients took 25 to 27% of a worker's time, or 11 us each, and the reads 9 to 10%. [Fewer system calls do not help](many-clients.md), because the cost is per packet.

@@ -1,5 +1,9 @@
 # The baseline, and the roofline of flash-sale
 
+Date: 2027-01-06. Area: CPU and network. Status: current.
+
+The baseline, and the cost of each type of transaction.
+
 **Baseline.** The baseline is commit 6bfd6b0. On 6 cores with memory durability it carried 200,000 tx/s at
 21.6 us of server CPU each, with a checkout p99 of 52 ms (turns of at least 500 us).
 

@@ -1,5 +1,9 @@
 # Row lifetimes across failovers and restarts
 
+Date: 2027-01-08. Area: transactions. Status: current.
+
+A partition's clock survives failovers without a wall clock.
+
 ## Problem
 
 A partition's clock ran only on its primary, which logged it after a sixteenth of the time to the next expiry, between 250 ms and 60 s.

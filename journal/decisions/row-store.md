@@ -1,5 +1,9 @@
 # The row store
 
+Date: 2027-01-06. Area: storage. Status: current.
+
+Extendible hashing, so that no resize takes time in proportion to a partition.
+
 ## Problem
 
 A worker holds hundreds of replicas with seven stores each. Most are tiny, and one can hold millions of rows. No step

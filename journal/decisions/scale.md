@@ -1,5 +1,9 @@
 # Scale: from 4 machines to 1,000
 
+Date: 2027-01-06. Area: CPU and network. Status: current.
+
+From 4 machines to 1,000, packets are the limit.
+
 [The runs of 0.1.0](../measurements/cluster-runs-0.1.0.md) have the method and the results, and [another entry](../measurements/earlier-cluster-runs.md) the runs that
 they replaced. Every figure here is a single run of 4 to 10 s on
 machines whose speeds vary, so only large differences mean anything. Up to [What was fixed](#what-was-fixed), the 64-server runs used 04d094c with the probe change

@@ -1,5 +1,9 @@
 # One send policy, and links that belong to servers
 
+Date: 2027-01-08. Area: CPU and network. Status: current.
+
+One policy replaces eight mechanisms. Links that belong to servers took the median on 64 servers from 89 to 68 ms.
+
 **Problem.** In 0.1.0, more cores made a server slower between machines. Each worker had a connection to every peer and
 replicated with twelve of them, so four workers sent far more packets than one. Eight mechanisms in two crates decided when
 a byte left ([flush policy](flush-policy.md)), and the simulator never ran the one that measured the network.

@@ -1,5 +1,9 @@
 # Shared rounds, and the cost of a round
 
+Date: 2027-01-08. Area: replication and placement. Status: current.
+
+One batch per server and turn, and one acknowledgement that selects its parts.
+
 ## Problem
 
 A worker touches each partition about once per turn, so a round carries about one transaction. Appends and their

@@ -1,5 +1,9 @@
 # One thread for a lightly loaded server
 
+Date: 2027-01-08. Area: CPU and network. Status: current.
+
+One thread for the workers of a lightly loaded server: 31 to 27 ms, and a third less CPU time.
+
 **Problem.** On 64 machines of four cores, one worker was faster than four. All figures are the checkout p50 and p99 in ms at
 400,000 tx/s, from two runs of 4 s on a fresh cluster, not audited.
 

@@ -1,5 +1,9 @@
 # The delay between a failed probe and a closed HTTP port
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+A stop keeps HTTP open until load balancers have seen the probe fail.
+
 **Problem.** A stop failed `/servingz` and closed the HTTP port in the same instant. Behind a model load balancer that probes once
 a second and does not retry, a rolling restart of three servers failed 88 of 2,003 requests.
 

@@ -1,5 +1,9 @@
 # The simulator, and whether its tests can fail
 
+Date: 2027-01-06. Area: testing and measuring. Status: current.
+
+Seeded faults on the real code, and a checker for counters as well as lists.
+
 ## Problem
 
 The safety rules have many clauses that matter only when several faults overlap within a millisecond. Real

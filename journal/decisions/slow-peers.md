@@ -1,5 +1,9 @@
 # A failover beside a slow server
 
+Date: 2027-01-06. Area: replication and placement. Status: current.
+
+Pings measure slowness, and a slow server gives up its roles.
+
 ## Problem
 
 [The independent check](../measurements/independent-check.md) found a gap of 1.36 s when one server lost power while another had up to 150 ms

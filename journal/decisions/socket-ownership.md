@@ -1,5 +1,9 @@
 # Socket ownership
 
+Date: 2027-01-06. Area: CPU and network. Status: current.
+
+One client connection per server, with forwarding between workers.
+
 **Problem.** [Workers and connections](workers-and-connections.md) chose, by counting writes, one client
 connection per server, with requests forwarded in-process to the worker that owns the partition. The
 alternative is one connection per worker, which saves a copy and two thread hops per request. Commit 8a571f7

@@ -1,5 +1,9 @@
 # Stale reads
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+A backup answers a read of one partition, and keeps a history only of the busy rows that are read.
+
 ## Problem
 
 Every read of a product page needed a round of replication, and the worker that also runs the checkouts of that product. A backup's committed state is not enough for a prefix of timestamp order:

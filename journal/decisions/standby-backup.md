@@ -1,5 +1,9 @@
 # A standby backup
 
+Date: 2027-01-06. Area: CPU and network. Status: removed.
+
+Rounds to one backup first; later removed.
+
 ## Problem
 
 At 420 transactions a second per server, few messages share a packet. Per `flash-sale` transaction the protocol sends:

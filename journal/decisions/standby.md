@@ -1,5 +1,9 @@
 # A standby cluster
 
+Date: 2027-01-09. Area: storage. Status: current.
+
+A standby stages the log in its own partitions, so its promotion needs nothing else.
+
 **Problem.** The only answer to the loss of a region was a restore, which takes as long as the data is large. A standby must be promotable within
 10 s, with the source and the following process dead at any instant.
 

@@ -1,5 +1,9 @@
 # Strict reads without locks
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+Strict reads of contended rows share one closed timestamp per period, and take no locks.
+
 ## Problem
 
 A read of a cart and its stock rows took shared locks on hot rows, so checkouts queued behind it. A read at a timestamp needs no locks, but

@@ -1,5 +1,9 @@
 # The latency of a sustained sale
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+A trace of 60 s, and thirteen variants. The minimum turn is removed, and blocks are zeroed ahead of a light log.
+
 ## Problem
 
 `production-sale` on three servers of two cores met its bound at 150,000 tx/s, and at 300,000 with 8 clients, in some runs of 4 s and in none of 60 s.

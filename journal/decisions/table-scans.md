@@ -1,5 +1,9 @@
 # Table scans, table snapshots and archiving
 
+Date: 2027-01-08. Area: limits, interfaces and operation. Status: current.
+
+A queue of changes in the replicated state; scans whose cursor survives a failover.
+
 ## The problem
 
 Orders fill the memory within a day, and the only way to read a table was to copy all tables with the admin token.

@@ -1,5 +1,9 @@
 # Templates and folded additions
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+Prepared templates would save under 3% of the state machines' time, and folded additions under 4%. Cheaper feeds gave one hot row 8% more checkouts.
+
 ## Problem
 
 The pipelined `production-sale` was to carry a third more, and one hot row 2.3 times as much. The [earlier changes](cost-of-a-checkout.md) had left

@@ -1,5 +1,9 @@
 # Checking timestamps and read levels
 
+Date: 2027-01-09. Area: transactions. Status: current.
+
+A model of cuts and snapshots, and a checker for each read level. What each clause is needed for.
+
 ## Problem
 
 Reads at a timestamp must be right with any clocks. The rules were first checked by a Python model of one closing round per read. It had no forwarded outputs, migrations, moves between

@@ -1,5 +1,9 @@
 # TLS records in the worker's buffers
 
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+
+Servers encrypt in their own buffers, with the keys of rustls.
+
 ## Problem
 
 At 120,000 tx/s of `production-sale` from 320 clients, the checkout p99 was 19 to 39 ms with TLS and 9.9 ms without. Reading a request took 5.0 us instead of 3.0.

@@ -1,5 +1,9 @@
 # The transaction path, rebuilt
 
+Date: 2027-01-08. Area: transactions. Status: current.
+
+One execution, typed records and one lock manager per worker: a checkout went from 72,700 to 50,800 instructions.
+
 ## Problem
 
 At `9a75d6c` a checkout took 72,700 instructions and 2,973 log bytes over its three copies. Its profile showed six

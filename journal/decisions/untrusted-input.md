@@ -1,5 +1,9 @@
 # JSON, files and fuzzing
 
+Date: 2027-01-06. Area: limits, interfaces and operation. Status: current.
+
+Input is kept exactly, or refused by name.
+
 ## Integers in JSON
 
 `serde_json` hands an integer beyond 64 bits to a visitor as a rounded float, so `18446744073709551616`

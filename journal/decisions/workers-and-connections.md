@@ -1,5 +1,9 @@
 # Workers and connections
 
+Date: 2027-01-06. Area: CPU and network. Status: current.
+
+One client connection per server, with forwarding between workers.
+
 **Problem.** One send and one receive cost about 10 us of CPU on loopback, whatever their size, and the
 goal is 4 us per transaction. So the number of writes per turn decides the throughput at a given
 latency. Replicas must also be able to move between the workers of a server.

@@ -1,5 +1,9 @@
 # The write-ahead log
 
+Date: 2027-01-06. Area: storage. Status: current.
+
+Reused segments and direct I/O took a sync of 4 KiB from 296 to 134 us. How damage is told from a torn write.
+
 ## Problem
 
 Every commit waits for a sync on two servers, and a server may have one core for everything. At a start, the server must

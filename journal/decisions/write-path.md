@@ -1,5 +1,9 @@
 # The cost that every transaction pays
 
+Date: 2027-01-09. Area: CPU and network. Status: current.
+
+Why saturated `flash-sale` fell, 3% regained, and five attempts without a gain.
+
 ## Problem
 
 Saturated `flash-sale` had [fallen to 0.85](production-sale.md#a-second-series) of `4d95198`, with only 5.5% more instructions. The aim was 1.3.

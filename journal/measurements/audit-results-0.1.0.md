@@ -1,5 +1,9 @@
 # Audit results of version 0.1.0
 
+Date: 2027-01-08. Area: testing and measuring. Status: current.
+
+Past runs.
+
 "Audit" is the [black-box audit](../../docs/audit.md). Its counts add up 24 runs of 2,451,624 requests: twelve
 runs at commit `e143264`, and twelve at `02e076e`, whose servers differ in one threshold of the balancer. Half ran on a
 single machine, with every kind of fault. The others ran on separate virtual machines of 3 or 4 cores, with power loss and

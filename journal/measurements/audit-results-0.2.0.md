@@ -1,5 +1,9 @@
 # The independent check of 0.2.0
 
+Date: 2027-01-09. Area: testing and measuring. Status: current.
+
+The promises of 0.2.0 under faults, checked by replaying commits in timestamp order. No commit was lost.
+
 A model that had written none of the code listed the promises, recorded what clients sent and received under faults, and checked the record.
 **It found no lost commit, no double commit and no wrong read.** It found one wrong answer, which is open: a restore to a time can omit the commits of its last 2 ms.
 

@@ -1,5 +1,9 @@
 # Runs of version 0.1.0 on separate machines
 
+Date: 2027-01-08. Area: testing and measuring. Status: current.
+
+Past runs.
+
 [docs/scaling.md](../../docs/scaling.md) summarizes these. The mechanisms and settings named here are those of that version.
 
 | | Target | Measured | |

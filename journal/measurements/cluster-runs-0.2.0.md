@@ -1,5 +1,9 @@
 # Runs of version 0.2.0 on separate machines
 
+Date: 2027-01-09. Area: CPU and network. Status: current.
+
+The runs on 64 and 300 machines, where cuts failed and reads took locks; those of the previous release.
+
 Each section states its question, which was written before the machines were started.
 [The manual](../../docs/scaling.md) has the method, and the tables of the last two sets. Every figure is one run.
 

@@ -1,5 +1,9 @@
 # Runs on separate machines
 
+Date: 2027-01-08. Area: CPU and network. Status: current.
+
+The runs on 64 and 300 machines, where cuts failed and reads took locks; those of the previous release.
+
 These runs precede commit timestamps; [those of 0.2.0](cluster-runs-0.2.0.md) replaced them in the manual. `docs/scaling.md` at 8b48a632 has their method. Each entry is the checkout p50 and p99 in ms, and the failed share
 if there is one. The build is 0e6f9be, on one set of machines, up to [the last client fix](#after-the-last-client-fix).
 

@@ -1,5 +1,9 @@
 # Code review
 
+Date: 2027-01-06. Area: testing and measuring. Status: current.
+
+What checks by models that wrote none of the code found.
+
 A model that wrote none of the code read replication, migration, the worker, the transaction layer, the
 write-ahead log, the server's threads and sockets, the client's retry and key logic, backup and restore, and the
 store's `unsafe` code, against R1 to R15. It read the planner, the HTTP layer and the benchmarks only in part.

@@ -1,5 +1,9 @@
 # The scripts of earlier bugs, run on 0.2.0
 
+Date: 2027-01-09. Area: testing and measuring. Status: current.
+
+The scripts of earlier bugs, the released formats and the released client, run on 0.2.0.
+
 Testers of earlier versions left 198 scripts that each show one bug on real processes. None had run since commit timestamps, dated keys and the
 partition images were built. A model that wrote none of that code ran them on cedd525e and again on bfc967ce, whose results follow. The later change to
 reads among more than eight servers is not covered. Each script had its own network namespace, on four cores of a busy machine. Up to six ran at once, and

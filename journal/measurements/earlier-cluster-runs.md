@@ -1,5 +1,9 @@
 # Earlier runs on 64 and 1,000 machines
 
+Date: 2027-01-06. Area: testing and measuring. Status: current.
+
+Past runs.
+
 [The runs of 0.1.0](cluster-runs-0.1.0.md) have the method, and the runs that replaced these. None of these builds had the
 [standby backup](../decisions/standby-backup.md) or the handover in one round trip. Their timelines are in the history of `docs/images/timelines`.
 

@@ -1,5 +1,9 @@
 # The figures of version 0.1.0
 
+Date: 2027-01-08. Area: testing and measuring. Status: current.
+
+The single-machine figures published with version 0.1.0.
+
 These were published with version 0.1.0, and were measured on the builds that led to it.
 [Performance](../../docs/performance.md) has the current figures.
 

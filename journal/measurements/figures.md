@@ -1,5 +1,9 @@
 # Every run behind the single-machine figures
 
+Date: 2027-01-08. Area: testing and measuring. Status: current.
+
+Every run behind the manual's figures of the previous release.
+
 [Performance](../../docs/performance.md) has the commands and the machine. The build is `f09f6fc`. Later changes are unmeasured, among them
 `f16e03f`, which sends every `Commit` without deferral again. Values are in the order of the three rounds, **bold** is outside the latency bound,
 every audit passed, and no run was void.

@@ -1,5 +1,9 @@
 # Process tests that failed on another machine
 
+Date: 2027-01-06. Area: testing and measuring. Status: current.
+
+The causes of tests that failed on another machine.
+
 ## Problem
 
 Two tests failed on a machine with many cores, after they had always passed on 2 and on 8. One got a 503 from

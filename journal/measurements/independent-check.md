@@ -1,5 +1,9 @@
 # The independent check
 
+Date: 2027-01-06. Area: testing and measuring. Status: current.
+
+What checks by models that wrote none of the code found.
+
 The simulator, the load generator and the history checker were written together with the system, so
 they could share its wrong assumptions. `tests/audit/` was written from the promises in the documentation,
 by a model that had written none of the code, and uses only the public clients.

@@ -1,5 +1,9 @@
 # Driving Valkey Cluster fairly
 
+Date: 2027-01-06. Area: testing and measuring. Status: current.
+
+An audit that merges across generators; how Valkey is driven.
+
 ## The problem
 
 Valkey Cluster cannot run a checkout atomically, and has no setting for "two of three copies". Each way to

@@ -1,5 +1,9 @@
 # Every operation through every interface
 
+Date: 2027-01-06. Area: limits, interfaces and operation. Status: current.
+
+Every operation, timed through every interface.
+
 ## Problem
 
 The benchmarks use one interface, small rows and deep pipelines. `bench/measure_width.py` times the rest:

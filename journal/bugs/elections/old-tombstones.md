@@ -95,7 +95,7 @@ So does a returning copy with commits that `--trust-disks` has lost to an old di
 
 **Found by** a model tester of these fixes. A server started with the disk of a second group that had the same epoch, a longer log and no commits. It logged that it discards the copy, but never became ready.
 Before the comparison of restart elections it stayed unready too. From the code, the copy deletes itself only if the logs share a position, and otherwise refuses the image as stale.
-No fix was tried, because it would delete copies on more paths. The partitions serve from two copies. `reproductions/standby/longer_rival_copy_is_never_replaced.py` is an expected failure.
+No fix was tried, because it would delete copies on more paths. The partitions serve from two copies. `reproductions/known_issues/longer_rival_copy_is_never_replaced.py` is an expected failure.
 
 ## Everything else that a start reads
 

@@ -7,4 +7,4 @@
 
 **No fix was tried.** The client could evaluate all conditions of such an alternative.
 
-**Test.** `reproductions/recovery/condition_on_placeholder_reruns_until_timeout.py` is an expected failure.
+**Test.** `reproductions/known_issues/condition_on_placeholder_reruns_until_timeout.py` is an expected failure.

@@ -52,4 +52,4 @@ A partition that takes another's version clock does not store it. Its next resto
 
 A model tester of these fixes showed what follows from that. After such a recovery, `--trust-disks` and another lossy recovery lowered 20 of 40 versions by up to 9e9. So did a restore elsewhere and a forced unfence, by the age of the backup.
 No fix was tried. The barrier of the recovery would have to store the offset, which needs a field in `ForcedElection` at cluster version 2. Without the borrowed clock, the versions fell at the first recovery already.
-`reproductions/standby/borrowed_version_clock_is_forgotten.py` is an expected failure.
+`reproductions/known_issues/borrowed_version_clock_is_forgotten.py` is an expected failure.

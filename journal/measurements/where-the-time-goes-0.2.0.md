@@ -1,5 +1,9 @@
 # Where the time goes in the production sale
 
+Date: 2027-01-10. Area: CPU and network. Status: current.
+
+`production-sale` on 64 machines: a checkout takes 10 to 14 times its limit, nearly all of it waiting.
+
 **Question.** What limits `production-sale` at the brief's test size: 64 servers, 4,096 partitions, 50 GB and 400,000 tx/s?
 
 **Answer.** Waiting, not work. The servers use a fifth of their cores, and a checkout takes 10 to 14 times its limit. Most of that time passes between machines, and
@@ -26,10 +30,10 @@ The sale has a fixed duration, so its rows show single requests. The shares are 
 | Cart write | 4 ms: three hops and one sync | 31 to 42 ms | | 606 to 1,028 ms | Admission 2 to 3 ms, **replication 14 to 21 ms** | The same |
 | Stock read | 3 ms: three hops | 143 to 172 ms | | 1,139 to 2,916 ms | Both kinds of read together: admission 2 to 4 ms, **the stage `votes` 157 to 550 ms**, replication 8 to 11 ms. About 95% of them used a cut | Waiting for others: a cut needs all 64 servers, of which the worst lost 55 to 60% of its CPU time |
 | Cart view | 5 ms: five hops | 330 to 561 ms | | 1,409 to 2,966 ms | As for the stock read | The same |
-| Audit of 8.2 million orders | About 0.1 s: each generator receives 100 MB, at [1.5 GB/s](roofline.md) | 2.5 s | 4.7 s | 7.9 s | Computing 6%, system calls 5%, the tunnel 8%, stolen 13%, waiting for the disk 1%, idle 59%, other 9% | Slower machines: the last three lost 50 to 61% of their CPU time, against a median of 8% |
+| Audit of 8.2 million orders | About 0.1 s: each generator receives 100 MB, at [1.5 GB/s](../decisions/roofline.md) | 2.5 s | 4.7 s | 7.9 s | Computing 6%, system calls 5%, the tunnel 8%, stolen 13%, waiting for the disk 1%, idle 59%, other 9% | Slower machines: the last three lost 50 to 61% of their CPU time, against a median of 8% |
 
 The system calls are those of sockets and of the log together. "Other" is the remainder, which was not split: interrupts, and the other processes, the recorder included.
-In the sale the disks were 35 to 36% busy, and the busiest worker 61 to 67%. The servers used 52 of their 256 cores, or 130 to 145 us for each transaction, against [8 to 13 us](roofline.md) for the simpler `flash-sale` at the hardware's rate.
+In the sale the disks were 35 to 36% busy, and the busiest worker 61 to 67%. The servers used 52 of their 256 cores, or 130 to 145 us for each transaction, against [8 to 13 us](../decisions/roofline.md) for the simpler `flash-sale` at the hardware's rate.
 
 ## More and less load
 

@@ -1,0 +1,1 @@
+../storage/faulty_device.py

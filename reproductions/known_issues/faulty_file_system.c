@@ -1,0 +1,1 @@
+../storage/faulty_file_system.c

@@ -1,0 +1,1 @@
+../network/link_support.py

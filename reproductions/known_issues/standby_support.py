@@ -1,0 +1,1 @@
+../standby/standby_support.py
