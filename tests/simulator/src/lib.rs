@@ -29,6 +29,7 @@ mod scheduler;
 mod server;
 mod simulation;
 pub mod stability;
+mod stalls;
 mod wall_clock;
 mod workload;
 
@@ -41,7 +42,9 @@ pub use random::{
     run_standby,
 };
 pub use server::{DiskCondition, DiskDamage, DiskSnapshot};
-pub use simulation::sale_latency::{SaleExperiment, SaleLatency};
+pub use simulation::sale_latency::{
+    RequestReport, SaleExperiment, SaleLatency, ScaleProfile, ScaleReport, ServerReport,
+};
 pub use simulation::{Direction, LIVENESS_TIMEOUT, Simulation, Ticket};
 pub use workload::WorkloadOptions;
 

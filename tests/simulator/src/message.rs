@@ -115,3 +115,14 @@ pub(crate) fn split_batches(mut input: &[u8]) -> Vec<u8> {
     }
     output
 }
+
+/// Returns the size of those frames of a server in `input` whose number grows with the transactions.
+pub(crate) fn count_transaction_bytes(mut input: &[u8]) -> usize {
+    let frames = std::iter::from_fn(|| Frame::split(&mut input, usize::MAX).ok().flatten());
+    let carries_transactions = |frame: &Frame<'_>| {
+        PeerMessage::is_commit_frame(frame)
+            || AppendBatch::read_body(frame.get_body()).is_some()
+            || ForwardingMessage::read_body(frame.get_body()).is_some()
+    };
+    frames.filter(carries_transactions).map(|frame| frame.bytes.len()).sum()
+}

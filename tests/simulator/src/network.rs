@@ -18,6 +18,7 @@ use tracing::{Level, enabled, trace};
 
 use crate::message::{Message, Node, Verdict, split_batches};
 use crate::scheduler::{Event, Scheduler};
+use crate::stalls::Stalls;
 use crate::wall_clock::WallClock;
 
 /// An interface pays the cost of this many packets at once, as a thread that is descheduled would.
@@ -106,6 +107,14 @@ pub(crate) struct Link {
     busy_until: Timestamp,
 }
 
+/// The network interface of one node.
+#[derive(Default)]
+struct Interface {
+    /// Until when it is busy with earlier packets.
+    busy_until: Timestamp,
+    sent_packet_count: u64,
+}
+
 type Filter = Box<dyn FnMut(&Message) -> Verdict>;
 
 /// A frame that a filter kept.
@@ -129,8 +138,8 @@ pub(crate) struct Network {
     pub principals: FxHashMap<Node, Principal>,
     sockets: Vec<SocketState>,
     links: FxHashMap<(Node, Node), Link>,
-    /// Until when each node's interface is busy with earlier packets.
-    interfaces: FxHashMap<Node, Timestamp>,
+    interfaces: FxHashMap<Node, Interface>,
+    pub stalls: Stalls,
     /// The bandwidth of each server's interface, for both directions together.
     pub server_bytes_per_second: u64,
     /// A packet costs this many times less while the previous one of its socket is still in the
@@ -155,6 +164,7 @@ impl Network {
             sockets: Vec::new(),
             links: FxHashMap::default(),
             interfaces: FxHashMap::default(),
+            stalls: Stalls::default(),
             server_bytes_per_second: u64::MAX,
             coalescing_factor: 1,
             packet_count: 0,
@@ -279,6 +289,7 @@ impl Network {
             + self.occupy_interface(socket, byte_count, scheduler)
             + self.occupy_interface(remote, byte_count, scheduler);
         self.packet_count += 1;
+        self.interfaces.entry(self.get_node(socket)).or_default().sent_packet_count += 1;
         let incoming = &mut self.sockets[remote.0 as usize].incoming;
         if incoming.is_empty() {
             scheduler.schedule_event(arrival, Event::Arrival(remote));
@@ -297,18 +308,23 @@ impl Network {
             return Duration::ZERO;
         }
         let SocketState { node, queued_until, .. } = &mut self.sockets[socket.0 as usize];
-        let busy_until = self.interfaces.entry(*node).or_default();
+        let busy_until = &mut self.interfaces.entry(*node).or_default().busy_until;
+        *busy_until = scheduler.now.max(*busy_until);
         let delay = *busy_until - scheduler.now;
-        *busy_until = scheduler.now + delay;
         let is_coalesced = std::mem::replace(queued_until, *busy_until) > scheduler.now;
         let divisor = if is_coalesced { self.coalescing_factor } else { 1 };
         if scheduler.rng.random_ratio(1, PACKET_BURST_COUNT * divisor) {
-            *busy_until = *busy_until + self.options.packet_cost * PACKET_BURST_COUNT;
+            let cost = self.options.packet_cost * PACKET_BURST_COUNT;
+            *busy_until = self.stalls.compute_finish_time(*node, *busy_until, cost);
         }
         if let Node::Server(_) = node {
             busy_until.0 += byte_count * 1_000_000 / self.server_bytes_per_second;
         }
         delay
+    }
+
+    pub fn count_sent_packets(&self, node: Node) -> u64 {
+        self.interfaces.get(&node).map_or(0, |interface| interface.sent_packet_count)
     }
 
     /// Counts the open connections between two servers.

@@ -15,8 +15,14 @@ use crate::network::NetworkOptions;
 pub struct CpuOptions {
     /// The cost of any turn.
     pub turn_cost: Duration,
+    /// The cost of each packet that the turn writes to a socket.
+    pub write_cost: Duration,
+    /// The cost of each packet that the turn reads from a socket.
+    pub read_cost: Duration,
     /// The cost of each KiB that the turn reads from the network.
     pub kilobyte_cost: Duration,
+    /// What each of those KiB costs in addition if it carries transactions, and not periodic messages.
+    pub transaction_kilobyte_cost: Duration,
     /// The cost of each KiB that the turn sends to other servers. Shedding a request saves it.
     pub sent_kilobyte_cost: Duration,
     /// The cost of each transaction that commits, to the worker that owns its home.
@@ -65,6 +71,8 @@ pub struct Options {
     pub cpu: CpuOptions,
     /// How far the wall clock of a worker is ahead or behind at most. Each start of a process draws anew.
     pub max_wall_clock_skew: Duration,
+    /// The invariants are checked after one in this many turns.
+    pub invariant_check_interval: u64,
 }
 
 impl Options {
@@ -99,13 +107,17 @@ impl Options {
             network_delay: Duration::ZERO,
             cpu: CpuOptions {
                 turn_cost: Duration::from_micros(20),
+                write_cost: Duration::ZERO,
+                read_cost: Duration::ZERO,
                 kilobyte_cost: Duration::from_micros(10),
+                transaction_kilobyte_cost: Duration::ZERO,
                 sent_kilobyte_cost: Duration::ZERO,
                 commit_cost: Duration::ZERO,
                 examined_megabyte_cost: Duration::ZERO,
                 worker_clock_skew: Duration::ZERO,
             },
             max_wall_clock_skew: Duration::ZERO,
+            invariant_check_interval: 1,
         }
     }
 

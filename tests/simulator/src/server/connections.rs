@@ -10,7 +10,7 @@ use stampede_protocol::principal::Principal;
 use stampede_protocol::time::Timestamp;
 use stampede_worker::{ClientHandle, Origin, Worker};
 
-use crate::message::Node;
+use crate::message::{Node, count_transaction_bytes};
 use crate::network::{Io, Packet, Socket};
 
 /// The longest wait for a handshake.
@@ -37,6 +37,8 @@ pub(super) struct Connections {
     dials: BTreeMap<ServerId, Dial>,
     /// Maps each of the two sockets of a proxied connection to the other.
     pub proxied_sockets: BTreeMap<Socket, Socket>,
+    /// The size of the received frames that carry transactions.
+    pub transaction_bytes: u64,
 }
 
 impl Connections {
@@ -47,6 +49,7 @@ impl Connections {
             connections: BTreeMap::new(),
             dials: BTreeMap::new(),
             proxied_sockets: BTreeMap::new(),
+            transaction_bytes: 0,
         }
     }
 
@@ -173,6 +176,10 @@ impl Connections {
         input.extend_from_slice(bytes);
         let consumed =
             worker.handle_frames(*origin, queue_delay, input).expect("every frame is valid");
+        self.transaction_bytes += match origin {
+            Origin::Client(_) => consumed,
+            Origin::Peer(_) => count_transaction_bytes(&input[..consumed]),
+        } as u64;
         input.drain(..consumed);
     }
 

@@ -273,6 +273,11 @@ impl Process {
         environments.map(|environment| environment.turn.marks.get_total_count()).sum()
     }
 
+    /// Iterates over the number of turns and the busy time of each worker.
+    pub fn iterate_usage(&self) -> impl Iterator<Item = (u64, Duration)> {
+        self.threads.iter().map(|thread| (thread.turn_count, thread.total_busy_time))
+    }
+
     pub fn count_proxied_connections(&self) -> usize {
         self.threads.iter().map(|thread| thread.connections.proxied_sockets.len() / 2).sum()
     }
@@ -379,6 +384,8 @@ impl Process {
             return;
         } else if self.is_paused {
             thread.stalled_since.get_or_insert(now);
+            return;
+        } else if thread.postpone_stalled_turn(io) {
             return;
         }
         let mut output = thread.run_turn(self.clock_origin, &options.cpu, io);

@@ -19,6 +19,9 @@ use crate::scheduler::{Event, Timer};
 /// The period over which the busy fraction is measured.
 const LOAD_PERIOD: Duration = Duration::from_millis(100);
 
+/// As on a server, a worker that is less busy has time to spare, however often it is descheduled.
+const MIN_BUSY_FRACTION: f32 = 0.2;
+
 /// What a worker's turn consumes.
 pub(super) enum Input {
     Packet(Socket, Packet),
@@ -52,7 +55,12 @@ pub(super) struct WorkerThread {
     load_period_start: Timestamp,
     busy_time: Duration,
     busy_fraction: f32,
+    /// The part of `busy_time` in which the machine was stalled.
+    descheduled_time: Duration,
+    descheduled_fraction: f32,
     idle_time: Duration,
+    pub total_busy_time: Duration,
+    pub turn_count: u64,
     /// Since when a pause or a stall has delayed a turn.
     pub stalled_since: Option<Timestamp>,
 }
@@ -76,7 +84,11 @@ impl WorkerThread {
             load_period_start: now,
             busy_time: Duration::ZERO,
             busy_fraction: 0.0,
+            descheduled_time: Duration::ZERO,
+            descheduled_fraction: 0.0,
             idle_time: Duration::ZERO,
+            total_busy_time: Duration::ZERO,
+            turn_count: 0,
             stalled_since: None,
         }
     }
@@ -103,6 +115,17 @@ impl WorkerThread {
             |(_, input): &(_, Input)| matches!(input, Input::Packet(own, _) if *own == socket);
         self.connections.has_socket(socket)
             || self.inputs.iter().chain(&self.client_inputs).any(is_queued)
+    }
+
+    /// Schedules the due turn again if the machine is stalled, and returns whether it is.
+    pub fn postpone_stalled_turn(&mut self, io: &mut Io) -> bool {
+        let now = io.scheduler.now;
+        let resume_time = io.network.stalls.get_resume_time(Node::Server(self.server), now);
+        if resume_time > now {
+            self.stalled_since.get_or_insert(now);
+            self.schedule_turn(resume_time, io);
+        }
+        resume_time > now
     }
 
     /// Runs one turn. `origin` is the virtual time at which the process's clock read zero.
@@ -135,20 +158,22 @@ impl WorkerThread {
                 log: self.log_pressure,
                 busy_fraction: self.busy_fraction,
                 idle_time: self.idle_time,
+                descheduled_fraction: self.descheduled_fraction,
                 network_delay: self.network_delay,
                 ..Pressure::default()
             },
             read_bytes: 0,
+            read_count: 0,
             output: TurnOutput::default(),
         };
         let deadline = self.worker.run_turn(start_time, &mut turn_io) - skew;
-        let SimulatedIo { read_bytes, mut output, .. } = turn_io;
+        let SimulatedIo { read_bytes, read_count, mut output, .. } = turn_io;
         let execution_cost = self.compute_execution_cost(cpu) - initial_execution_cost;
         self.start_load_period(now);
         self.busy_until = now;
-        self.spend_time(
-            cpu.turn_cost + cpu.kilobyte_cost * read_bytes as u32 / 1024 + execution_cost,
-        );
+        self.turn_count += 1;
+        let read_cost = cpu.read_cost * read_count + cpu.kilobyte_cost * read_bytes as u32 / 1024;
+        self.spend_time(cpu.turn_cost + read_cost + execution_cost, io);
         let is_idle = self.client_inputs.is_empty();
         output.deadline =
             if is_idle { Timestamp(deadline.0.saturating_add(origin.0)) } else { now };
@@ -157,11 +182,9 @@ impl WorkerThread {
 
     /// Returns the cost of all transactions of this worker so far.
     fn compute_execution_cost(&self, cpu: &CpuOptions) -> Duration {
-        if cpu.commit_cost.is_zero() && cpu.examined_megabyte_cost.is_zero() {
-            return Duration::ZERO;
-        }
-        let counters = self.worker.get_metrics().transactions;
+        let counters = self.worker.get_transaction_counters();
         cpu.commit_cost * counters.committed_count as u32
+            + cpu.transaction_kilobyte_cost * (self.connections.transaction_bytes >> 4) as u32 / 64
             + cpu.examined_megabyte_cost * (counters.examined_bytes >> 20) as u32
     }
 
@@ -169,6 +192,9 @@ impl WorkerThread {
         let elapsed = now - self.load_period_start;
         if elapsed >= LOAD_PERIOD {
             self.busy_fraction = mem::take(&mut self.busy_time).div_duration_f32(elapsed).min(1.0);
+            self.descheduled_fraction = mem::take(&mut self.descheduled_time)
+                .div_duration_f32(elapsed)
+                / self.busy_fraction.max(MIN_BUSY_FRACTION);
             self.load_period_start = now;
         }
     }
@@ -181,18 +207,24 @@ impl WorkerThread {
         self.schedule_turn(self.busy_until, io);
     }
 
-    fn spend_time(&mut self, cost: Duration) {
-        self.busy_time += cost;
-        self.busy_until = self.busy_until + cost;
+    fn spend_time(&mut self, cost: Duration, io: &mut Io) {
+        let (node, start) = (Node::Server(self.server), self.busy_until);
+        self.busy_until = io.network.stalls.compute_finish_time(node, start, cost);
+        let descheduled_time = self.busy_until - (start + cost);
+        self.descheduled_time += descheduled_time;
+        self.busy_time += cost + descheduled_time;
+        self.total_busy_time += cost + descheduled_time;
     }
 
     /// Sends the frames of a turn.
     pub fn send_output(&mut self, output: &mut TurnOutput, cpu: &CpuOptions, io: &mut Io) {
+        let write_count = output.client_frames.len() + output.peer_frames.len();
+        self.spend_time(cpu.write_cost * write_count as u32, io);
         for (socket, bytes) in output.client_frames.drain(..) {
             self.connections.send_to_client(socket, bytes, io);
         }
         for (peer, bytes) in output.peer_frames.drain(..) {
-            self.spend_time(cpu.sent_kilobyte_cost * bytes.len() as u32 / 1024);
+            self.spend_time(cpu.sent_kilobyte_cost * bytes.len() as u32 / 1024, io);
             if self.worker.get_routing().servers.contains_key(&peer) {
                 self.send_to_peer(peer, bytes, io);
             }
@@ -231,6 +263,7 @@ struct SimulatedIo<'a> {
     pressure: Pressure,
     /// The bytes that the turn has read from the network.
     read_bytes: usize,
+    read_count: u32,
     output: TurnOutput,
 }
 
@@ -241,6 +274,7 @@ impl SimulatedIo<'_> {
         worker.advance_time(self.process_time);
         match input {
             Input::Packet(socket, packet) => {
+                self.read_count += 1;
                 self.read_bytes +=
                     self.connections.handle_packet(worker, delay, socket, packet, self.io);
             }

@@ -150,6 +150,20 @@ impl Simulation {
         self.update_process(server, |process| process.is_paused = false);
     }
 
+    /// From now on, stalls all threads and the network interface of `node` for `stalled_fraction` of the
+    /// time, from 0 to below 1, as a hypervisor does. A stall lasts for `mean_stall` on average.
+    pub fn set_stalls(
+        &mut self,
+        node: impl Into<Node>,
+        stalled_fraction: f64,
+        mean_stall: Duration,
+    ) {
+        let (node, now) = (node.into(), self.get_time());
+        info!(time_us = now.0, stalled_fraction, ?mean_stall, "stall {node}");
+        let stalls = &mut self.io.network.stalls;
+        stalls.set_schedule(node, (stalled_fraction, mean_stall), self.options.seed, now);
+    }
+
     /// Freezes one worker of the process for `duration`.
     pub fn stall_worker(&mut self, server: ServerId, worker_index: usize, duration: Duration) {
         let process = self.servers[get_index(server)].process.as_mut().expect("the server runs");
@@ -245,6 +259,7 @@ impl Simulation {
 
     /// Ends every fault: heals the network and the disks, and resumes or starts every server.
     pub fn repair_all_faults(&mut self) {
+        self.io.network.stalls = Default::default();
         self.clear_filter();
         self.io.network.clear_held_frames();
         self.heal_network();

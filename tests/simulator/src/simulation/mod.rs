@@ -61,6 +61,7 @@ pub struct Simulation {
     retired_marks: BTreeMap<&'static str, u64>,
     /// The number of coverage marks that all turns so far have counted.
     total_mark_count: u64,
+    turn_count: u64,
     /// The server whose worker ran last.
     last_active_server: ServerId,
     has_exhausted_memory: bool,
@@ -98,6 +99,7 @@ impl Simulation {
             reply_times: Vec::new(),
             retired_marks: BTreeMap::new(),
             total_mark_count: 0,
+            turn_count: 0,
             last_active_server: ServerId(1),
             has_exhausted_memory: false,
             has_corrupted_record: false,
@@ -232,6 +234,9 @@ impl Simulation {
     /// Runs the next event. Returns `false`, at `deadline`, if none is due by then.
     pub fn run_next_event(&mut self, deadline: Timestamp) -> bool {
         let Some(event) = self.io.scheduler.pop_event(deadline) else { return false };
+        if self.postpone_stalled_event(event) {
+            return true;
+        }
         let time_us = self.get_time().0;
         (time_us, event).hash(&mut self.digest);
         let _span = error_span!("event", time_us, ?event).entered();
@@ -265,6 +270,23 @@ impl Simulation {
             Event::WorkloadBurst => self.update_workload(Workload::handle_timer),
         }
         true
+    }
+
+    /// Schedules `event` again if its machine is stalled, and returns whether it is.
+    fn postpone_stalled_event(&mut self, event: Event) -> bool {
+        let Io { scheduler, network, .. } = &mut self.io;
+        let node = match event {
+            Event::Arrival(socket) => network.get_node(socket),
+            Event::DiskSync(server) | Event::Heartbeat(server) => Node::Server(server),
+            Event::ClientTurn(client_index) => Node::Client(client_index),
+            // A worker measures its stall.
+            Event::WorkerTurn(..) | Event::WorkloadBurst => return false,
+        };
+        let resume_time = network.stalls.get_resume_time(node, scheduler.now);
+        if resume_time > scheduler.now {
+            scheduler.schedule_event(resume_time, event);
+        }
+        resume_time > scheduler.now
     }
 
     fn update_workload(&mut self, update: impl FnOnce(&mut Workload, &mut Clients)) {
@@ -314,7 +336,9 @@ impl Simulation {
     /// Does nothing without debug assertions, so that a release build measures the core alone.
     fn check_invariants(&mut self, server: ServerId, worker_index: u16) {
         let mut workers = self.servers[get_index(server)].iterate_workers();
+        self.turn_count += 1;
         if cfg!(debug_assertions)
+            && self.turn_count.is_multiple_of(self.options.invariant_check_interval)
             && let Some(worker) = workers.nth(worker_index.into())
         {
             self.invariants.check_worker(worker, self.options.partition_count);

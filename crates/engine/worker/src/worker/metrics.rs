@@ -77,6 +77,11 @@ impl Worker {
         byte_counts.sum::<u64>() + entry_bytes
     }
 
+    /// Returns the counters of the transaction layer alone, in constant time.
+    pub fn get_transaction_counters(&self) -> &transaction::Counters {
+        &self.engine.statistics.counters
+    }
+
     /// Computes the metrics, in time proportional to the number of partitions.
     pub fn get_metrics(&self) -> WorkerMetrics {
         let mut metrics = WorkerMetrics::default();

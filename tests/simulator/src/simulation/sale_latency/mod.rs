@@ -1,22 +1,23 @@
 //! The latency of a sale on a network in which packets cost time.
 
+mod load;
+mod profile;
+mod report;
+
 use std::num::NonZeroU64;
-use std::ops::Range;
 use std::time::Duration;
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use stampede_protocol::Transaction;
 use stampede_protocol::admin::layout::AUTOMATIC_SCATTER_WIDTH;
-use stampede_protocol::time::Timestamp;
 use stampede_workload::load::TransactionType;
-use stampede_workload::sale::rows::{RequestEncoder, RowBuilder, Tables, format_item_key};
-use stampede_workload::sale::{
-    Mix, OrderLog, Population, RequestSource, SaleFeatures, SaleMix, UNLIMITED_STOCK,
-};
+use stampede_workload::sale::rows::{RowBuilder, Tables, format_item_key};
+use stampede_workload::sale::{Mix, Population, SaleFeatures, SaleMix, UNLIMITED_STOCK};
 
+use self::load::{Arrival, LoadGenerator};
+pub use self::profile::ScaleProfile;
+pub use self::report::{RequestReport, ScaleReport, ServerReport};
 use crate::message::Node;
-use crate::{Options, Simulation, Ticket};
+use crate::{Options, Simulation};
 
 const LOAD_INTERVAL: Duration = Duration::from_millis(2);
 const ZONE_COUNT: usize = 3;
@@ -43,7 +44,7 @@ pub struct SaleExperiment {
     /// The Zipf exponent of item popularity. 0 is uniform.
     #[arg(long, default_value_t = 0.99)]
     pub zipf: f64,
-    /// The transactions. The production mix has no idempotency keys and no feeds here.
+    /// The transactions. The production mix has no feeds here, unlike in a [`ScaleProfile`].
     #[arg(long, value_enum, default_value_t)]
     pub mix: Mix,
     /// Transactions per second.
@@ -90,13 +91,6 @@ pub struct SaleLatency {
     pub peer_connection_count: usize,
 }
 
-/// One transaction of the load.
-struct Arrival {
-    ticket: Ticket,
-    time: Timestamp,
-    transaction_type: TransactionType,
-}
-
 impl SaleExperiment {
     /// Returns the cluster of the experiment, with production settings.
     pub fn create_options(&self, seed: u64) -> Options {
@@ -127,7 +121,13 @@ impl SaleExperiment {
         let initial_packet_count = network.packet_count;
         let duration = Duration::from_millis(self.duration_ms);
         let measured = simulation.get_time() + duration..simulation.get_time() + 2 * duration;
-        let arrivals = self.offer_load(simulation, tables, simulation.get_time()..measured.end);
+        let mut mix =
+            SaleMix::new(Population::First(self.rows), self.zipf, Population::First(self.rows));
+        mix.features =
+            SaleFeatures { mix: self.mix, without: Vec::new(), cart_ttl_ms: self.duration_ms };
+        let mut generator = LoadGenerator::new(simulation, tables, mix, self.rate);
+        generator.offer_load(simulation, measured.end);
+        let arrivals = generator.arrivals;
         let (mut latencies, mut failed_count, mut commit_count) = (Vec::new(), 0, 0);
         let mut read_latencies = Vec::new();
         for &Arrival { ticket, time, transaction_type } in &arrivals {
@@ -172,34 +172,6 @@ impl SaleExperiment {
                 }
             }
         }
-    }
-
-    fn offer_load(
-        &self,
-        simulation: &mut Simulation,
-        tables: Tables,
-        period: Range<Timestamp>,
-    ) -> Vec<Arrival> {
-        let mut mix =
-            SaleMix::new(Population::First(self.rows), self.zipf, Population::First(self.rows));
-        mix.features =
-            SaleFeatures { mix: self.mix, without: Vec::new(), cart_ttl_ms: self.duration_ms };
-        let mut encoder = RequestEncoder::with_features(tables, &mix.features);
-        let mut orders = OrderLog::from_seed(simulation.options.seed);
-        let mut rng = SmallRng::seed_from_u64(simulation.options.seed);
-        let (mut arrivals, mut time_us) = (Vec::new(), period.start.0 as f64);
-        while let time = Timestamp(time_us as u64)
-            && time < period.end
-        {
-            while simulation.run_next_event(time) {}
-            let request = mix.draw_request(&mut rng);
-            let transaction = encoder.encode_request(&request, orders.issue_id());
-            let client_index = rng.random_range(0..simulation.options.client_count);
-            let ticket = simulation.start_transaction(client_index, transaction);
-            arrivals.push(Arrival { ticket, time, transaction_type: request.get_type() });
-            time_us -= (1.0 - rng.random::<f64>()).ln() * 1e6 / self.rate;
-        }
-        arrivals
     }
 
     fn load_stock(&self, simulation: &mut Simulation, tables: &Tables) {
