@@ -53,7 +53,7 @@ pub struct ScaleProfile {
     #[arg(long, default_value_t = 400_000.0)]
     pub rate: f64,
     /// Runs one in this many transactions, each at this many times its CPU cost. Packets keep their cost.
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub scale: u32,
     /// The transactions and the feeds.
     #[arg(long, value_enum, default_value_t = Mix::Production)]
