@@ -1,6 +1,6 @@
 """Version 0.3.0 is upgraded one server at a time, rolled back, upgraded again and finalized under load.
 
-A continuous backup, a standby, a feed's consumer and a client of 0.3.0 run throughout. At the end the source, the
+A continuous backup, a standby, a feed's consumer and a client of 0.3.0 run beside it. At the end the source, the
 restored backup, the promoted standby and the feed must all hold exactly the committed orders.
 """
 
@@ -129,6 +129,34 @@ class Consumer:
         return not page["changes"]
 
 
+def send_sold_out_checkout(cluster, key, binary):
+    """Returns the error of a checkout of the item `gone` under key."""
+    take_unit = {
+        "op": "update",
+        "table": "sales",
+        "key": "gone",
+        "add": {"available": -1},
+        "if": [{"field": "available", "gte": 1}],
+        "label": "sold out",
+    }
+    request = json.dumps({"operations": [take_unit], "idempotency_key": key})
+    error = json.loads(cluster.run_command("transact", request, "--json", binary=binary).stdout)[
+        "error"
+    ]
+    assert error["code"] == "condition_failed", error
+    return error
+
+
+def audit_failures(cluster, name, failures):
+    """Returns the keys of failures whose resend gets another error although the item is in stock."""
+    cluster.put_row("sales", "gone", {"available": 100})
+    return [
+        f"{name}: the resend of {key} got {error}"
+        for (key, expected), binary in itertools.product(failures.items(), (OLD_BINARY, BINARY))
+        if (error := send_sold_out_checkout(cluster, key, binary)) != expected
+    ]
+
+
 def audit_rows(cluster, name, expected_orders):
     """Returns the differences between the rows of cluster and expected_orders."""
     lines = map(json.loads, cluster.check_command("export", "--output", "-").splitlines())
@@ -186,6 +214,12 @@ def main():
     copies, load, consumer = start_copies(OLD_BINARY), Load(source), Consumer()
     assert standby.wait_for_cut()
 
+    failures = {}
+
+    def record_failure():
+        key = f"sold-out-{len(failures)}"
+        failures[key] = send_sold_out_checkout(source, key, OLD_BINARY)
+
     def replace_program(cluster, binary, signal_number=signal.SIGTERM):
         cluster.binary = binary
         for server_id in cluster.server_ids:
@@ -197,6 +231,7 @@ def main():
             )[-800:]
             load.wait_for_commits()
             consumer.read_page(source)
+        record_failure()
 
     for binary, signal_number in [
         (BINARY, signal.SIGTERM),
@@ -205,16 +240,17 @@ def main():
     ]:
         for cluster in standby, source:
             replace_program(cluster, binary, signal_number)
-    for cluster in standby, source:
-        cluster.check_command("upgrade", "finalize")
-        status = json.loads(cluster.check_command("upgrade", "status", "--json"))
-        assert status["active_version"] == status["servers"][0]["versions"]["supported"]["max"]
-    load.wait_for_commits()
     for process in copies:
         assert process.poll() is None, read_output(process)[-800:]
         process.terminate()
         process.wait(60)
     copies = start_copies(BINARY)
+    for cluster in standby, source:
+        cluster.check_command("upgrade", "finalize")
+        status = json.loads(cluster.check_command("upgrade", "status", "--json"))
+        assert status["active_version"] == status["servers"][0]["versions"]["supported"]["max"]
+    load.wait_for_commits()
+    record_failure()
     replace_program(source, BINARY)
     load.stop_writers()
 
@@ -223,6 +259,7 @@ def main():
         reply = source.run_transaction(create_checkout(order_id), idempotency_key=order_id)
         problems += [f"the resend of {order_id} got {reply}"] * (not reply.get("replayed"))
     source.check_command("verify")
+    problems += audit_failures(source, "source", failures)
     source.put_row("markers", "last", {})
     export_command = [BINARY, "export", "--input", location, "--table", "markers", "--output", "-"]
     assert wait_until(lambda: subprocess.run(export_command, capture_output=True).stdout, 60), (
@@ -231,13 +268,19 @@ def main():
     standby.check_command("standby", "switchover", "--source", source.get_seeds())
     source.destroy_cluster()
     problems += audit_rows(standby, "standby", load.orders)
+    problems += audit_failures(standby, "standby", failures)
     assert wait_until(lambda: consumer.read_page(standby), 60)
     problems += [f"the feed has {len(consumer.orders)} orders"] * (
         sorted(consumer.orders) != sorted(load.orders)
     )
+    restored = Cluster(binary=OLD_BINARY).create_cluster()
+    refusal = restored.run_command("restore", "--input", location, binary=BINARY).stderr
+    problems += [f"0.3.0 got the backup: {refusal}"] * ("needs cluster version" not in refusal)
+    restored.destroy_cluster()
     restored = Cluster().create_cluster()
     restored.check_command("restore", "--input", location)
     problems += audit_rows(restored, "restore", load.orders)
+    problems += audit_failures(restored, "restore", failures)
     return bool(
         problems
     ), f"{len(problems)} differences after {len(load.orders)} orders: {problems[:5]}"

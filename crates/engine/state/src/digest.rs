@@ -11,7 +11,7 @@ use stampede_store::{Key, Record, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cursor::StateCursor;
-use crate::key_table::PackedKey;
+use crate::key_table::PackedKeyRef;
 use crate::pending::PendingTable;
 use crate::stores::Stores;
 
@@ -65,7 +65,7 @@ impl DigestPass {
 
     /// Like [`Self::add_unvisited_record`], for a packed key.
     #[cold]
-    pub fn add_unvisited_key(&mut self, key: &PackedKey, factor: i64) {
+    pub fn add_unvisited_key(&mut self, key: PackedKeyRef, factor: i64) {
         if !self.cursor.has_passed_key(key.get_fingerprint()) {
             self.add_record(Space::Rows, key.to_record(), factor);
         }

@@ -1,168 +1,27 @@
-//! The idempotency keys of committed transactions, in 30 bytes each.
+//! The idempotency keys of committed transactions in 30 bytes each, and those of failed ones in 34.
 //!
-//! To clients, locks and intents, a key is a row of the table `$keys`. A row that records a commit
-//! is stored here instead of among the rows: as a fingerprint of its key, its expiry time and its digest,
-//! without a version or an entry in the expiry index. Entries, undo records and images hold it as a *packed
-//! record*, whose sort key is the fingerprint.
+//! To clients, locks and intents, a key is a row of the table `$keys`. A row that records a commit or a failure
+//! is stored here instead of among the rows, without a version or an entry in the expiry index. Entries, undo
+//! records and images hold it as a *packed record*, whose sort key is the fingerprint of its key.
 //!
 //! A cancellation that no key floor covers takes the same form once its row has expired, and is never deleted.
 
+mod failure_template;
+mod packed_key;
 mod segment;
 
-use std::hash::Hasher;
-
-use siphasher::sip128::{Hasher128, SipHasher13};
 use stampede_protocol::Row;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
-use stampede_protocol::id::LogIndex;
-use stampede_protocol::idempotency::{create_cancellation, is_key_group};
+use stampede_protocol::idempotency::{ERROR_FIELD, create_cancellation};
 use stampede_protocol::transaction::StoredRow;
 use stampede_store::prefetch::{prefetch_elements, prefetch_value};
-use stampede_store::{Key, Record};
+use stampede_store::{Key, Record, Store};
 
+pub use self::failure_template::FailureTemplate;
+use self::packed_key::{FINGERPRINT_BYTES, PACKED_VERSION, ROW_PREFIX};
+pub use self::packed_key::{Fingerprint, PackedKey, PackedKeyRef};
 use self::segment::Segment;
-
-/// Among 2 million keys of a partition, a new key meets its fingerprint with a probability of 2^-59.
-const FINGERPRINT_BYTES: usize = 10;
-const DIGEST_BYTES: usize = 16;
-/// The group of all packed records, in a reserved table.
-const PACKED_GROUP: &[u8] = b"\x02$k";
-/// The encoding of a row whose only field, `digest`, holds the 16 bytes that follow.
-const ROW_PREFIX: &[u8; 9] = b"\x06digest\x06\x10";
-/// The value of a packed cancellation: a reserved digest, and the highest expiry time.
-const CANCELLATION_VALUE: [u8; DIGEST_BYTES + size_of::<u32>()] =
-    *b"$key_cancelled__\xff\xff\xff\xff";
-/// The version that every packed row reports.
-const PACKED_VERSION: LogIndex = 1;
-
-/// A hash of a key's row address. It is part of the disk format.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Fingerprint(u128);
-
-impl Fingerprint {
-    /// Returns the fingerprint of a row of `$keys` or of a packed record, and `None` for other rows.
-    #[inline(always)]
-    pub fn from_key(key: Key) -> Option<Self> {
-        if key.group.get(1) == Some(&b'$') { Self::from_reserved_key(key) } else { None }
-    }
-
-    #[inline(never)]
-    fn from_reserved_key(key: Key) -> Option<Self> {
-        if !is_key_group(key.group) {
-            let bytes = key.sort_key.try_into().ok().filter(|_| key.group == PACKED_GROUP);
-            return bytes.map(Self::from_bytes);
-        }
-        // Users choose the keys, and collisions of XXH3 can be constructed.
-        let mut hasher = SipHasher13::new_with_keys(key.group.len() as u64, 0);
-        hasher.write(key.group);
-        hasher.write(key.sort_key);
-        Some(Self(hasher.finish128().as_u128() >> (128 - 8 * FINGERPRINT_BYTES)))
-    }
-
-    #[inline(always)]
-    fn from_bytes(bytes: [u8; FINGERPRINT_BYTES]) -> Self {
-        let [low @ .., middle, high] = bytes;
-        Self(
-            u128::from(u64::from_le_bytes(low))
-                | u128::from(u16::from_le_bytes([middle, high])) << 64,
-        )
-    }
-
-    /// Returns the fingerprint of the key's [tombstone](PackedKey::create_tombstone).
-    fn to_tombstone(self) -> Self {
-        Self(self.0 ^ 1)
-    }
-
-    fn to_bytes(self) -> [u8; FINGERPRINT_BYTES] {
-        *self.0.to_le_bytes().first_chunk().expect("a fingerprint is shorter than 128 bits")
-    }
-}
-
-/// The row of one committed or cancelled key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PackedKey {
-    fingerprint: [u8; FINGERPRINT_BYTES],
-    /// The digest, and the expiry time in seconds as a little-endian `u32`.
-    value: [u8; DIGEST_BYTES + size_of::<u32>()],
-}
-
-impl PackedKey {
-    /// Packs a record with `fingerprint`, if it is a packed one, or a row that records a commit and
-    /// expires. The expiry time is rounded up to a second.
-    pub(crate) fn from_record(fingerprint: Fingerprint, key: Key, value: &[u8]) -> Option<Self> {
-        if Self::is_packed_key(key) {
-            return Some(Self {
-                fingerprint: fingerprint.to_bytes(),
-                value: value.try_into().ok()?,
-            });
-        }
-        Self::from_row(fingerprint, StoredRow::decode(value).ok()?)
-    }
-
-    /// Packs the row `stored` of the key with `fingerprint`, if it records a commit and expires.
-    #[inline]
-    pub fn from_row(fingerprint: Fingerprint, stored: StoredRow) -> Option<Self> {
-        let fingerprint = fingerprint.to_bytes();
-        let digest: &[u8; DIGEST_BYTES] = stored.row.strip_prefix(ROW_PREFIX)?.try_into().ok()?;
-        let expiry_seconds = u32::try_from(stored.expiry_ms?.div_ceil(1000)).ok()?;
-        let mut value = [0; _];
-        value[..DIGEST_BYTES].copy_from_slice(digest);
-        value[DIGEST_BYTES..].copy_from_slice(&expiry_seconds.to_le_bytes());
-        Some(Self { fingerprint, value })
-    }
-
-    /// Returns the packed cancellation of `key`, or `None` if that is no row of `$keys`.
-    pub fn from_cancelled_key(key: Key) -> Option<Self> {
-        Some(Self {
-            fingerprint: Fingerprint::from_key(key)?.to_bytes(),
-            value: CANCELLATION_VALUE,
-        })
-    }
-
-    /// Returns a record that no transaction finds. It shows until `expiry_ms` that `key` may have committed.
-    pub fn create_tombstone(key: Key, expiry_ms: u64) -> Option<Self> {
-        let mut value = [0; _];
-        value[DIGEST_BYTES..]
-            .copy_from_slice(&u32::try_from(expiry_ms.div_ceil(1000)).ok()?.to_le_bytes());
-        Some(Self { fingerprint: Fingerprint::from_key(key)?.to_tombstone().to_bytes(), value })
-    }
-
-    /// Returns whether the key was cancelled instead of committed.
-    #[inline]
-    pub fn is_cancellation(&self) -> bool {
-        self.value == CANCELLATION_VALUE
-    }
-
-    /// Returns whether `key` has the group of the packed records, which no store holds.
-    #[inline]
-    pub(crate) fn is_packed_key(key: Key) -> bool {
-        key.group == PACKED_GROUP
-    }
-
-    /// Returns whether `key` and `value` are those of a packed record.
-    pub fn is_packed_record(key: Key, value: &[u8]) -> bool {
-        let pack = |fingerprint| Self::from_record(fingerprint, key, value);
-        key.group == PACKED_GROUP && Fingerprint::from_key(key).and_then(pack).is_some()
-    }
-
-    /// Borrows the packed record.
-    pub fn to_record(&self) -> Record<'_> {
-        let key = Key { group: PACKED_GROUP, sort_key: &self.fingerprint };
-        Record { key, version: PACKED_VERSION, value: &self.value }
-    }
-
-    /// Returns the fingerprint.
-    #[inline(always)]
-    pub fn get_fingerprint(&self) -> Fingerprint {
-        Fingerprint::from_bytes(self.fingerprint)
-    }
-
-    /// Returns the expiry time on the partition's clock.
-    pub fn get_expiry_ms(&self) -> u64 {
-        let seconds = self.value.last_chunk().expect("the value ends with the time");
-        u64::from(u32::from_le_bytes(*seconds)) * 1000
-    }
-}
 
 /// The packed keys of one partition.
 #[derive(Default)]
@@ -172,6 +31,7 @@ pub struct KeyTable {
     segments: Vec<Segment>,
     key_count: usize,
     cancellation_count: usize,
+    failure_count: usize,
 }
 
 impl KeyTable {
@@ -179,38 +39,33 @@ impl KeyTable {
     pub const PREFETCH_STEP_COUNT: u8 = 3;
     /// The mean resident memory per key, with its share of the index and the unused capacity.
     const BYTES_PER_KEY: usize = 36;
+    /// The same for the id of a template.
+    const BYTES_PER_TEMPLATE_ID: usize = 5;
 
     /// Returns the number of keys, including those that are overdue.
     pub fn get_key_count(&self) -> usize {
         self.key_count
     }
 
-    /// Returns whether any key, even an overdue one, records a commit.
-    pub fn has_commits(&self) -> bool {
+    /// Returns whether any key, even an overdue one, has an expiry time.
+    pub fn has_expiring_keys(&self) -> bool {
         self.key_count > self.cancellation_count
     }
 
     pub(crate) fn get_byte_count(&self) -> usize {
-        self.key_count * Self::BYTES_PER_KEY
+        self.key_count * Self::BYTES_PER_KEY + self.failure_count * Self::BYTES_PER_TEMPLATE_ID
     }
 
-    /// Returns the row `key` if it is packed here. Its encoded [`StoredRow`] overwrites `buffer`.
+    /// Returns the row `key` if it is packed here. Its encoded [`StoredRow`] overwrites `buffer`. The templates
+    /// are in `rows`.
     #[inline(always)]
-    pub fn find_row<'a>(&self, key: Key<'a>, buffer: &'a mut Vec<u8>) -> Option<Record<'a>> {
-        let packed = self.find_key(Fingerprint::from_key(key)?)?;
-        buffer.clear();
-        if packed.is_cancellation() {
-            encode_cancellation(buffer);
-        } else {
-            StoredRow {
-                expiry_ms: Some(packed.get_expiry_ms()),
-                version: None,
-                on_expire: &[],
-                row: ROW_PREFIX,
-            }
-            .encode(buffer);
-            buffer.extend_from_slice(&packed.value[..DIGEST_BYTES]);
-        }
+    pub fn find_row<'a>(
+        &self,
+        key: Key<'a>,
+        rows: &Store,
+        buffer: &'a mut Vec<u8>,
+    ) -> Option<Record<'a>> {
+        unpack_row(self.find_key(Fingerprint::from_key(key)?)?, rows, buffer);
         Some(Record { key, version: PACKED_VERSION, value: buffer })
     }
 
@@ -222,15 +77,18 @@ impl KeyTable {
 
     /// Returns the key with `fingerprint`.
     #[inline]
-    pub fn find_key(&self, fingerprint: Fingerprint) -> Option<&PackedKey> {
+    pub fn find_key(&self, fingerprint: Fingerprint) -> Option<PackedKeyRef<'_>> {
         self.segments.get(self.find_segment_index(fingerprint))?.find_key(fingerprint)
     }
 
     /// Iterates over the keys after the fingerprint `cursor`, or over all, in the order of their fingerprints.
-    pub fn iterate_after(&self, cursor: Option<Fingerprint>) -> impl Iterator<Item = &PackedKey> {
+    pub fn iterate_after(
+        &self,
+        cursor: Option<Fingerprint>,
+    ) -> impl Iterator<Item = PackedKeyRef<'_>> {
         let first_index = self.find_segment_index(cursor.unwrap_or_default());
         self.segments[first_index..].iter().flat_map(move |segment| {
-            let keys = segment.get_keys().iter();
+            let keys = segment.iterate_keys();
             let mut keys = Vec::from_iter(keys.filter(|key| Some(key.get_fingerprint()) > cursor));
             keys.sort_unstable_by_key(|key| key.get_fingerprint());
             keys
@@ -239,9 +97,9 @@ impl KeyTable {
 
     /// Returns the keys of one range of fingerprints, in no order. Successive values of `sample_index` cycle
     /// through all ranges.
-    pub fn get_sample(&self, sample_index: usize) -> &[PackedKey] {
+    pub fn get_sample(&self, sample_index: usize) -> impl Iterator<Item = PackedKeyRef<'_>> {
         let index = sample_index.checked_rem(self.segments.len());
-        index.map_or(&[], |index| self.segments[index].get_keys())
+        index.into_iter().flat_map(|index| self.segments[index].iterate_keys())
     }
 
     /// Starts the memory access `step` of the lookup and the insert of a new key with `fingerprint`. It
@@ -263,14 +121,13 @@ impl KeyTable {
         if self.segments.is_empty() {
             self.segments = vec![Segment::new(Fingerprint::default(), &[])];
         }
-        let index = self.find_segment_index(key.get_fingerprint());
+        let index = self.find_segment_index(key.to_ref().get_fingerprint());
         let replaced = self.segments[index].insert_key(key);
         if let Some(upper) = self.segments[index].split_if_full() {
             self.segments.insert(index + 1, upper);
         }
-        self.key_count += usize::from(replaced.is_none());
-        self.cancellation_count += usize::from(key.is_cancellation());
-        self.cancellation_count -= usize::from(replaced.is_some_and(|key| key.is_cancellation()));
+        self.update_counts(&key, 1);
+        replaced.inspect(|replaced| self.update_counts(replaced, -1));
         replaced
     }
 
@@ -278,12 +135,22 @@ impl KeyTable {
     pub(crate) fn remove_key(&mut self, fingerprint: Fingerprint) -> Option<PackedKey> {
         let index = self.find_segment_index(fingerprint);
         let key = self.segments.get_mut(index)?.remove_key(fingerprint)?;
-        self.key_count -= 1;
-        self.cancellation_count -= usize::from(key.is_cancellation());
-        if self.segments[index].get_keys().is_empty() {
+        self.update_counts(&key, -1);
+        if self.segments[index].get_key_count() == 0 {
             self.segments.remove(index);
         }
         Some(key)
+    }
+
+    #[inline(always)]
+    fn update_counts(&mut self, key: &PackedKey, delta: isize) {
+        for (count, is_counted) in [
+            (&mut self.key_count, true),
+            (&mut self.cancellation_count, key.to_ref().is_cancellation()),
+            (&mut self.failure_count, key.to_ref().get_template_id().is_some()),
+        ] {
+            *count = count.wrapping_add_signed(delta * isize::from(is_counted));
+        }
     }
 
     /// Returns the index of the segment that covers `fingerprint`, or 0 in an empty table. The search
@@ -310,14 +177,33 @@ impl KeyTable {
     }
 }
 
-/// Appends the [`StoredRow`] of a packed cancellation, which has no expiry time, to `buffer`.
+/// Overwrites `buffer` with the [`StoredRow`] of `packed`.
 #[cold]
-fn encode_cancellation(buffer: &mut Vec<u8>) {
-    let mut error = Vec::new();
-    encode(&mut error, &create_cancellation());
-    let row = Row::new().with("error", error);
-    StoredRow { expiry_ms: None, version: None, on_expire: &[], row: row.to_ref().as_bytes() }
-        .encode(buffer);
+fn unpack_row(packed: PackedKeyRef, rows: &Store, buffer: &mut Vec<u8>) {
+    buffer.clear();
+    if packed.is_cancellation() {
+        StoredRow::default().encode(buffer);
+        return append_error_field(&create_cancellation(), buffer);
+    }
+    let expiry_ms = Some(packed.get_expiry_ms());
+    StoredRow { expiry_ms, row: ROW_PREFIX, ..StoredRow::default() }.encode(buffer);
+    buffer.extend_from_slice(packed.get_digest());
+    let Some(template_id) = packed.get_template_id() else { return };
+    let template = FailureTemplate::find_record(rows, template_id);
+    match template.and_then(|record| StoredRow::decode(record.value).ok()) {
+        Some(template) => buffer.extend_from_slice(template.row),
+        // Only an overdue key outlasts its template, and it must not read as a commit.
+        None => {
+            let error = Error::new(ErrorCode::ConditionFailed, "the recorded error has expired");
+            append_error_field(&error, buffer);
+        }
+    }
+}
+
+fn append_error_field(error: &Error, buffer: &mut Vec<u8>) {
+    let mut encoded_error = Vec::new();
+    encode(&mut encoded_error, error);
+    buffer.extend_from_slice(Row::new().with(ERROR_FIELD, encoded_error).to_ref().as_bytes());
 }
 
 #[cfg(test)]
@@ -349,19 +235,23 @@ mod tests {
         for insert_probability in [0.9, 0.5, 0.0, 0.0, 0.0, 0.0, 0.6] {
             for _ in 0..20_000 {
                 let fingerprint = Fingerprint(to_bits(rng.random_range(0..8000)));
-                assert_eq!(table.find_key(fingerprint), model.get(&fingerprint));
+                assert_eq!(
+                    table.find_key(fingerprint),
+                    model.get(&fingerprint).map(PackedKey::to_ref)
+                );
                 if rng.random_bool(insert_probability) {
-                    let key =
-                        PackedKey { fingerprint: fingerprint.to_bytes(), value: rng.random() };
+                    let value = &rng.random::<[u8; 24]>()[4 * rng.random_range(0..2)..];
+                    let key = PackedKey::new(fingerprint, value).unwrap();
                     assert_eq!(table.insert_key(key), model.insert(fingerprint, key));
                 } else {
                     assert_eq!(table.remove_key(fingerprint), model.remove(&fingerprint));
                 }
             }
             let cursor = Fingerprint(to_bits(1500));
-            let expected = model.values().filter(|key| key.get_fingerprint() > cursor);
+            let keys = model.values().map(PackedKey::to_ref);
+            let expected = keys.clone().filter(|key| key.get_fingerprint() > cursor);
             assert!(table.iterate_after(Some(cursor)).eq(expected));
-            assert!(table.iterate_after(None).eq(model.values()));
+            assert!(table.iterate_after(None).eq(keys));
             assert_eq!(table.get_key_count(), model.len());
             let samples = (0..table.segments.len()).flat_map(|index| table.get_sample(index + 1));
             assert_eq!(samples.count(), model.len());

@@ -51,7 +51,7 @@ pub use self::intent::{
     BindingTable, Decision, Intent, IntentBody, IntentHeader, IntentList, KeyLocation,
     ReportCondition,
 };
-pub use self::key_table::{Fingerprint, KeyTable, PackedKey};
+pub use self::key_table::{FailureTemplate, Fingerprint, KeyTable, PackedKey, PackedKeyRef};
 pub use self::log_record::LogRecord;
 pub use self::outcome::{
     Outcome, OutcomeRecord, OwnerMark, count_committed_ids, encode_block_group,
@@ -228,6 +228,12 @@ impl PartitionState {
         !self.stores.expiry_index.is_empty()
             || self.get_keys().get_key_count() > 0
             || accesses.any(|access| access.get_expiry_ms().is_some())
+    }
+
+    /// Returns the row of the idempotency key `key` in either form. A packed one overwrites `buffer`.
+    pub fn find_key_row<'a>(&'a self, key: Key<'a>, buffer: &'a mut Vec<u8>) -> Option<Record<'a>> {
+        let rows = self.get_store(Space::Rows);
+        rows.get(key).or_else(|| self.get_keys().find_row(key, rows, buffer))
     }
 
     /// Returns whether any row is not an idempotency key. A status query alone adds such a key.

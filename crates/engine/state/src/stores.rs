@@ -362,12 +362,12 @@ impl Stores {
         undo.save_record(
             index,
             Space::Rows,
-            changed.to_record().key,
-            previous.as_ref().map(PackedKey::to_record),
+            changed.to_ref().to_record().key,
+            previous.as_ref().map(|key| key.to_ref().to_record()),
         );
         if let Some(digest) = &mut self.digest {
-            previous.inspect(|key| digest.add_unvisited_key(key, 1));
-            packed.inspect(|key| digest.add_unvisited_key(key, -1));
+            previous.inspect(|key| digest.add_unvisited_key(key.to_ref(), 1));
+            packed.inspect(|key| digest.add_unvisited_key(key.to_ref(), -1));
         }
     }
 

@@ -96,7 +96,7 @@ impl<'a> EntryWriter<'a> {
     /// Writes an idempotency key that has no unpacked row.
     #[inline]
     pub fn write_packed_key(&mut self, key: PackedKey) {
-        let Record { key: Key { group, sort_key }, value, .. } = key.to_record();
+        let Record { key: Key { group, sort_key }, value, .. } = key.to_ref().to_record();
         self.write_mutation(Mutation { space: Space::Rows, group, sort_key, value: Some(value) });
     }
 

@@ -2,16 +2,14 @@
 
 use serde::de::DeserializeOwned;
 use stampede_base::output_budget::{settle_result, try_reserve_result};
-use stampede_partition::execution::{Access, Mode, decode_row};
+use stampede_partition::execution::{Access, Mode};
 use stampede_partition::metadata::{
     AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, read_metadata, write_metadata,
 };
 use stampede_partition::scan::{PageReader, ScanContext};
-use stampede_protocol::RowRef;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode};
-use stampede_protocol::idempotency::{is_failure, read_digest};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{RESTORE_COMMAND_BIT, RestoreReadiness};
 use stampede_protocol::table_scan::TableScanRequest;
@@ -26,6 +24,7 @@ use crate::concurrency::Requester;
 use crate::context::Context;
 use crate::expiry::find_first_hold_expiry_ms;
 use crate::feeds;
+use crate::keys::count_recent_failures;
 use crate::standby::create_role_error;
 
 /// Exceeds the size of every valid request.
@@ -155,11 +154,7 @@ fn has_user_commits(context: &Context) -> bool {
     let blocks = state.get_store(Space::Outcomes).iterate();
     let commit_count: u64 =
         blocks.map(|block| count_committed_ids(block.key.group, block.value)).sum();
-    let failures = state.get_store(Space::Rows).iterate().filter(|record| {
-        let row = RowRef::from_trusted_bytes(decode_row(record.value).row);
-        record.version >= min_version && is_failure(row) && read_digest(row).is_some()
-    });
-    commit_count > failures.count() as u64
+    commit_count > count_recent_failures(state, min_version) as u64
 }
 
 pub(crate) fn inspect_readiness(context: &Context) -> RestoreReadiness {

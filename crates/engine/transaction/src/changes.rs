@@ -12,6 +12,7 @@ use stampede_store::Key;
 
 use crate::admission::charge_key_reserve;
 use crate::context::Context;
+use crate::keys::PackedFailure;
 use crate::{PartitionService, expiry, feeds};
 
 /// Adds the timestamp of `stamp` and the writes of `execution` to the open entry. An intent passes its
@@ -24,8 +25,12 @@ pub(crate) fn write_changes(
     id: Option<TransactionId>,
     stamp: CommitStamp,
 ) {
+    let failure = PackedFailure::from_execution(context, execution);
     let (mut entry, mut recorder) = open_changes(context, stamp, id, intent_index);
-    write_execution(&mut entry, &mut recorder, execution, intent_index);
+    match failure {
+        Some(failure) => failure.write_records(&mut entry),
+        None => write_execution(&mut entry, &mut recorder, execution, intent_index),
+    }
     feeds::write_records(context);
     watch_expiring_rows(context, execution);
     charge_key_reserve(context, execution);

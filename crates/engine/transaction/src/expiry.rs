@@ -13,7 +13,7 @@ use stampede_protocol::RowRef;
 use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_key_group};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::StoredRow;
-use stampede_state::{PackedKey, encode_expiry_key};
+use stampede_state::{PackedKey, PackedKeyRef, encode_expiry_key};
 use stampede_store::Key;
 
 pub(crate) use self::on_expire::BlockedExpiries;
@@ -219,19 +219,21 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     apply_due_steps(context);
     let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
     // An inherited intent may insert a key.
-    if !state.get_keys().has_commits() && state.count_records(Space::Intents) == 0 {
+    if !state.get_keys().has_expiring_keys() && state.count_records(Space::Intents) == 0 {
         return;
     }
-    let sample = state.get_keys().get_sample(context.service.expiry.key_sample_index);
-    let get_deletion_ms = |key: &PackedKey| key.get_expiry_ms() + KEY_GRACE_PERIOD_MS;
-    let is_overdue = |key: &&PackedKey| get_deletion_ms(key) <= clock_ms && !key.is_cancellation();
+    let sample =
+        Vec::from_iter(state.get_keys().get_sample(context.service.expiry.key_sample_index));
+    let get_deletion_ms = |key: &PackedKeyRef| key.get_expiry_ms() + KEY_GRACE_PERIOD_MS;
+    let is_overdue =
+        |key: &&PackedKeyRef| get_deletion_ms(key) <= clock_ms && !key.is_cancellation();
     let overdue_keys = sample.iter().filter(is_overdue).take(MAX_SWEEP_ROW_COUNT);
-    let overdue_keys: Vec<PackedKey> = overdue_keys.copied().collect();
+    let overdue_keys: Vec<PackedKey> = overdue_keys.map(|key| key.to_key()).collect();
     let next_deletion_ms = sample.iter().filter(|key| !is_overdue(key)).map(get_deletion_ms).min();
     let (visited_count, overdue_count) = (sample.len(), overdue_keys.len());
     context.service.expiry.key_sample_index += usize::from(overdue_count < MAX_SWEEP_ROW_COUNT);
     for key in overdue_keys {
-        delete_record(&mut context.primary, Space::Rows, key.to_record().key);
+        delete_record(&mut context.primary, Space::Rows, key.to_ref().to_record().key);
     }
     if let Some(expiry_ms) = next_deletion_ms {
         watch_expiry(context, expiry_ms);

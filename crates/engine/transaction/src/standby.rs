@@ -333,7 +333,7 @@ fn stage_part(
     }
     staging::delete_unused_chunks(state, standby, entry);
     standby.next_sequence += 1;
-    staging::append_part(state, standby, stage, entry)
+    staging::append_part(state, standby, stage, context.messenger.view.cluster_version, entry)
 }
 
 fn create_standby(claim: Claim) -> StandbyState {

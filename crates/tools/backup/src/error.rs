@@ -3,6 +3,7 @@
 use std::io;
 
 use stampede_protocol::client::ResponseBody;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClusterId, PartitionId, ServerId};
 use stampede_protocol::peer::GrowthLimit;
@@ -100,12 +101,17 @@ pub enum BackupError {
         /// The cluster that answers.
         found: ClusterId,
     },
-    /// A primary of release 0.2.0 would refuse its part of the backup.
+    /// The backup has records that a server of the earlier release could not read.
     #[error(
-        "the backup has a row above 1 MiB, which server {0} cannot restore, because it does not support cluster \
-         version 2; upgrade the servers first"
+        "the backup needs cluster version {required}, but {active} is active; upgrade all servers, and run \
+         `stampede upgrade finalize`"
     )]
-    OversizedRow(ServerId),
+    ClusterVersion {
+        /// The lowest version that has all records of the backup.
+        required: ClusterVersion,
+        /// The version of the cluster.
+        active: ClusterVersion,
+    },
     /// A restore would overwrite rows.
     #[error("the cluster is not empty: partition {partition} holds {row_count} rows")]
     NotEmpty {

@@ -108,7 +108,7 @@ pub async fn restore_backup(
     client.check_server_release("a restore").await?;
     // Only this settles the intents, and a backup that does not load must change nothing.
     let contents = BackupContents::scan_backup(backup, report).await?;
-    contents.check_row_lengths(client).await?;
+    contents.check_cluster_version(client).await?;
     let (restore_id, ref restored_partitions) =
         close_remaining_partitions(client, backup, &contents, report).await?;
 

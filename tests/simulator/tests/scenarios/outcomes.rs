@@ -9,6 +9,7 @@ mod key_reserve;
 mod key_rows;
 mod lifetimes;
 pub mod owners;
+mod packed_failures;
 mod records;
 mod short_retentions;
 

@@ -303,7 +303,8 @@ fn check_reserved_table(operation: &Operation) -> Result<(), Error> {
     if !is_reserved_table(operation.table) {
         return Ok(());
     }
-    if operation.table != KEY_TABLE.as_bytes() || !is_key_operation() {
+    // The rows with an empty key are the templates of failures.
+    if operation.table != KEY_TABLE.as_bytes() || operation.key.is_empty() || !is_key_operation() {
         return check_user_table(operation.table);
     }
     operation.get_row().map_or(Ok(()), |row| validate_key_row(operation, row))

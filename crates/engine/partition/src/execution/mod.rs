@@ -336,7 +336,7 @@ impl<'a> Execution<'a> {
         let mut key_row = Vec::new();
         // No lock protects a packed key, so an intent must not depend on one.
         let record = match source.rows.get_with_hash(key, hash) {
-            None if !source.is_intent => source.keys.find_row(key, &mut key_row),
+            None if !source.is_intent => source.keys.find_row(key, source.rows, &mut key_row),
             record => record,
         };
         access.stored_length = record.map_or(0, |record| record.value.len() as u32);

@@ -61,8 +61,8 @@ pub(super) fn find_record(state: &PartitionState, sequence: u64) -> Option<Queue
     Some(QueueRecord { point, index, position, change_count: 1, body: body.into() })
 }
 
-/// Returns whether `value`, from an untrusted source, is that of a record, with no row above `max_row_bytes`.
-pub(super) fn is_valid_value(mut value: &[u8], max_row_bytes: usize) -> bool {
+/// Returns whether `value`, from an untrusted source, is that of a record.
+pub(super) fn is_valid_value(mut value: &[u8]) -> bool {
     let Ok((_, location, change)) = decode_next::<(u64, RowLocation, QueuedChange)>(&mut value)
     else {
         return false;
@@ -70,6 +70,5 @@ pub(super) fn is_valid_value(mut value: &[u8], max_row_bytes: usize) -> bool {
     if location == RowLocation::DeletionRun {
         (1..MAX_RUN_LENGTH).for_each(|_| _ = decode_next::<EarlierDeletion>(&mut value));
     }
-    value.is_empty()
-        && change.row.is_none_or(|row| row.len() <= max_row_bytes && validate_row(row).is_ok())
+    value.is_empty() && change.row.is_none_or(|row| validate_row(row).is_ok())
 }

@@ -357,15 +357,12 @@ pub fn check_restored_feeds(state: &PartitionState, image: &PartitionState) -> R
     })
 }
 
-/// Returns whether a metadata record of a restored image has the form that this module reads, if it does,
-/// and no row above `max_row_bytes`.
-pub fn is_valid_feed_record(key: Key, value: &[u8], max_row_bytes: usize) -> bool {
+/// Returns whether a metadata record of a restored image has the form that this module reads, if it does.
+pub fn is_valid_feed_record(key: Key, value: &[u8]) -> bool {
     match key.group {
         CURSOR_GROUP => decode(value).is_ok_and(|cursor: FeedCursor| cursor.is_valid_record(key)),
         DELETION_TOKEN_GROUP => decode::<FencingToken>(value).is_ok(),
-        group if group.starts_with(CHANGE_GROUP_PREFIX) => {
-            record::is_valid_value(value, max_row_bytes)
-        }
+        group if group.starts_with(CHANGE_GROUP_PREFIX) => record::is_valid_value(value),
         _ => true,
     }
 }

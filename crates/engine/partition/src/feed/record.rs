@@ -232,17 +232,14 @@ pub(super) fn split_body(body: &[u8]) -> (&[u8], &[u8]) {
     }
 }
 
-/// Returns whether `value`, from an untrusted source, is that of a record of a queue, with no row above
-/// `max_row_bytes`.
-pub(super) fn is_valid_value(value: &[u8], max_row_bytes: usize) -> bool {
+/// Returns whether `value`, from an untrusted source, is that of a record of a queue.
+pub(super) fn is_valid_value(value: &[u8]) -> bool {
     let Some(record) = QueueRecord::decode(0, 0, value) else {
-        return format_5::is_valid_value(value, max_row_bytes);
+        return format_5::is_valid_value(value);
     };
     let is_valid_change = |&(_, offset, _): &_| {
         let StoredChange { row, previous_row, .. } = record.read_change(offset);
-        row.into_iter()
-            .chain(previous_row)
-            .all(|row| row.len() <= max_row_bytes && validate_row(row).is_ok())
+        row.into_iter().chain(previous_row).all(|row| validate_row(row).is_ok())
     };
     record.iterate_keys().filter(is_valid_change).count() == usize::from(record.change_count.max(1))
 }

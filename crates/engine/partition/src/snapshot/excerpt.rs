@@ -13,7 +13,7 @@ use stampede_protocol::operation::validate_logged_operations;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_replication::DATA_LOSS_GROUP;
 use stampede_state::{
-    Fingerprint, Intent, IntentBody, LogRecord, PackedKey, PartitionState, write_image_changes,
+    Fingerprint, Intent, IntentBody, LogRecord, PackedKeyRef, PartitionState, write_image_changes,
 };
 use stampede_store::{Key, Record};
 
@@ -43,7 +43,7 @@ impl Snapshot {
             for key in Intent::iterate_written_keys(intent.value) {
                 let packed =
                     Fingerprint::from_key(key).and_then(|key| state.get_keys().find_key(key));
-                self.copy_record(Space::Rows, packed.map(PackedKey::to_record));
+                self.copy_record(Space::Rows, packed.map(PackedKeyRef::to_record));
                 self.copy_record(Space::Rows, state.get_store(Space::Rows).get(key));
             }
             self.apply_log_record(intent.version, LogRecord::Intent(intent.value))?;

@@ -21,6 +21,7 @@ use crate::metadata::{
 };
 use crate::scan::{ScanOrders, compute_ttl_ms};
 use stampede_mutation::is_mutated;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::feed::FeedStatus;
@@ -29,7 +30,7 @@ use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::idempotency::{
     DEFAULT_KEY_RETENTION, MAX_SERVER_KEY_RETENTION, is_key_group,
 };
-use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES, MAX_TABLE_NAME_BYTES};
+use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{
     iterate_operations, split_group, validate_logged_operations, validate_row,
@@ -95,22 +96,10 @@ pub struct SnapshotRow<'a> {
 /// Returns whether `mutation`, from an untrusted source, can be a record of a settled snapshot.
 /// A primary relies on the form of its records, so a restore admits no others.
 pub fn is_settled_record(mutation: Mutation) -> bool {
-    is_valid_record(mutation, usize::MAX)
-}
-
-/// Returns whether the settled `mutation` holds a row above [`MAX_ROW_BYTES`], in a table or in a feed. A primary
-/// of release 0.2.0 restores no such record.
-pub fn has_oversized_row(mutation: Mutation) -> bool {
-    mutation.value.is_some_and(|value| value.len() > MAX_ROW_BYTES)
-        && !is_valid_record(mutation, MAX_ROW_BYTES)
-}
-
-fn is_valid_record(mutation: Mutation, max_row_bytes: usize) -> bool {
     let Mutation { space, group, sort_key, value } = mutation;
     let Some(value) = value else { return true };
     let is_valid_row = |stored: StoredRow| {
-        stored.row.len() <= max_row_bytes
-            && validate_row(stored.row).and(validate_stored_on_expire(stored.on_expire)).is_ok()
+        validate_row(stored.row).and(validate_stored_on_expire(stored.on_expire)).is_ok()
     };
     let is_valid_key = |group, sort_key: &[u8]| {
         split_group(group).is_some_and(|(table, key)| {
@@ -118,7 +107,7 @@ fn is_valid_record(mutation: Mutation, max_row_bytes: usize) -> bool {
         })
     };
     match space {
-        Space::Rows if PackedKey::is_packed_record(Key { group, sort_key }, value) => true,
+        Space::Rows if PackedKey::decode(Key { group, sort_key }, value).is_some() => true,
         Space::Rows => {
             is_valid_key(group, sort_key) && StoredRow::decode(value).is_ok_and(is_valid_row)
         }
@@ -137,10 +126,17 @@ fn is_valid_record(mutation: Mutation, max_row_bytes: usize) -> bool {
         Space::Metadata if group == CLOCK_GROUP => {
             decode(value).is_ok_and(|clock_ms: u64| clock_ms <= MAX_CLOCK_MS)
         }
-        Space::Metadata if !is_valid_feed_record(Key { group, sort_key }, value, max_row_bytes) => {
-            false
-        }
+        Space::Metadata if !is_valid_feed_record(Key { group, sort_key }, value) => false,
         _ => is_valid_outcome_record(space, group, value),
+    }
+}
+
+/// Returns the lowest cluster version at which a server may store the image record `mutation` (R37).
+pub fn get_min_cluster_version(mutation: Mutation) -> ClusterVersion {
+    let Mutation { group, sort_key, value, .. } = mutation;
+    match value.and_then(|value| PackedKey::decode(Key { group, sort_key }, value)) {
+        Some(key) if key.to_ref().get_template_id().is_some() => ClusterVersion::THIRD,
+        _ => ClusterVersion::FIRST,
     }
 }
 
@@ -503,18 +499,6 @@ mod tests {
         let row = Row::new().with("note", &*"x".repeat(MAX_ROW_BYTES));
         let snapshot = load_row(StoredRow { row: row.to_ref().as_bytes(), ..Default::default() });
         assert_eq!(snapshot.unwrap().get_row_count(), 1);
-    }
-
-    #[test]
-    fn row_is_oversized_only_above_the_limit() {
-        for text_length in MAX_ROW_BYTES - 16..MAX_ROW_BYTES {
-            let row = Row::new().with("note", &*"x".repeat(text_length));
-            let row = row.to_ref().as_bytes();
-            let snapshot = load_row(StoredRow { row, ..Default::default() }).unwrap();
-            let is_oversized =
-                snapshot.iterate_records().any(|record| has_oversized_row(record.mutation));
-            assert_eq!(is_oversized, row.len() > MAX_ROW_BYTES, "text_length={text_length}");
-        }
     }
 
     #[test]

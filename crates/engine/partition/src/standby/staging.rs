@@ -5,8 +5,9 @@
 
 use std::ops::{Bound, Range};
 
-use crate::snapshot::decode_log_record;
+use crate::snapshot::{decode_log_record, get_min_cluster_version};
 use stampede_mutation::is_mutated;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::Error;
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use stampede_protocol::standby::{CaptureProgress, Segment, Stage, StandbyState};
@@ -25,11 +26,18 @@ pub fn append_part(
     state: &PartitionState,
     standby: &mut StandbyState,
     stage: &Stage,
+    cluster_version: ClusterVersion,
     entry: &mut ImportEntry,
 ) -> Result<(), Error> {
     for record in VersionedMutation::iterate(stage.records) {
-        decode_log_record(record.map_err(create_invalid_error)?.mutation)
-            .map_err(create_invalid_error)?;
+        let mutation = record.map_err(create_invalid_error)?.mutation;
+        decode_log_record(mutation).map_err(create_invalid_error)?;
+        if get_min_cluster_version(mutation) > cluster_version {
+            return Err(create_invalid_error(format_args!(
+                "the source has records that cluster version {cluster_version} lacks; run `stampede upgrade \
+                 finalize` on the standby"
+            )));
+        }
     }
     let offset = standby.segments.last().map_or(0, |segment| segment.offsets.end);
     if has_chunks_after(state, offset) {

@@ -3,6 +3,7 @@
 //! Keys expire on the partition's clock, like other rows, and the [floor](KeyFloor) follows their deletion.
 //! A wall clock can only add refusals, except that it dates a loss for the keys that name no lineage.
 
+mod failures;
 mod old_cancellations;
 mod queued_keys;
 mod status;
@@ -29,6 +30,7 @@ use stampede_replication::RECOVERY_GROUP;
 use stampede_state::PackedKey;
 use stampede_store::Key;
 
+pub(crate) use self::failures::{PackedFailure, count_recent_failures};
 use self::old_cancellations::store_old_answers;
 pub(crate) use self::queued_keys::{QueuedKeys, close_queued_key};
 use self::status::is_cancelled;
@@ -90,7 +92,8 @@ fn check_key_write(context: &mut Context, access: &Access) -> Result<(), Error> 
     if access.stored_length == 0 && !row.as_bytes().is_empty() {
         return check_new_key(context, key);
     }
-    let record = context.primary.get_state().get_store(Space::Rows).get(key);
+    let mut buffer = Vec::new();
+    let record = context.primary.get_state().find_key_row(key, &mut buffer);
     let stored_expiry_ms = record.and_then(|record| decode_row(record.value).expiry_ms);
     if is_failure(row) && !row.as_bytes().is_empty() && access.get_expiry_ms() >= stored_expiry_ms {
         return Ok(());

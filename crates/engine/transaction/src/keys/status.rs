@@ -13,7 +13,6 @@ use stampede_protocol::idempotency::{
     read_digest, read_recorded_error, require_stated_scope, to_stated_ttl_ms,
 };
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
-use stampede_protocol::mutation::Space;
 use stampede_protocol::principal::Principal;
 use stampede_protocol::recovery::UNKNOWN_SOURCE_END_MS;
 use stampede_protocol::result::read_get_result;
@@ -58,7 +57,8 @@ pub(crate) fn settle_key(
     query: &SettleKey,
 ) -> Result<(), Error> {
     let partition = context.service.partition;
-    if query.key.len().max(query.sort_key.len()) > MAX_KEY_BYTES
+    if query.key.is_empty()
+        || query.key.len().max(query.sort_key.len()) > MAX_KEY_BYTES
         || query.retention_ms > MAX_TTL_MS
         || PartitionId::from_key(query.key, context.get_partition_count()) != partition
     {
@@ -123,7 +123,7 @@ fn check_source_tables(principal: Principal, row: RowRef) -> Result<(), Error> {
 
 fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<KeyStatus, Error> {
     let closed =
-        match find_record(context.primary.get_state(), key, &mut Vec::new()).map(read_closed_key) {
+        match context.primary.get_state().find_key_row(key, &mut Vec::new()).map(read_closed_key) {
             Some(None) => return Ok(KeyStatus::Committed),
             closed => closed.flatten(),
         };
@@ -283,17 +283,9 @@ fn run_operation(context: &mut Context, operation: &[u8]) -> Result<Vec<u8>, Err
     Ok(results)
 }
 
-fn find_record<'a>(
-    state: &'a PartitionState,
-    key: Key<'a>,
-    buffer: &'a mut Vec<u8>,
-) -> Option<Record<'a>> {
-    state.get_store(Space::Rows).get(key).or_else(|| state.get_keys().find_row(key, buffer))
-}
-
 /// Returns whether a status query has cancelled `key`.
 pub(super) fn is_cancelled(state: &PartitionState, key: Key) -> bool {
-    let closed = find_record(state, key, &mut Vec::new()).and_then(read_closed_key);
+    let closed = state.find_key_row(key, &mut Vec::new()).and_then(read_closed_key);
     closed.is_some_and(|closed| closed.error.code == ErrorCode::Cancelled)
 }
 
@@ -394,6 +386,7 @@ fn create_horizon(context: &Context, time_since_key_loss: Option<Duration>) -> K
 pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> Result<(), Error> {
     let operation = Operation::read(&mut &*get)
         .filter(|operation| get.len() <= MAX_INSPECTION_BYTES && is_key_group(operation.group))
+        .filter(|operation| !operation.key.is_empty())
         .ok_or_else(|| {
             Error::new(ErrorCode::InvalidRequest, "InspectKey takes one get on $keys")
         })?;
@@ -408,7 +401,7 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
     let has_expired_commit =
         is_expired || context.primary.get_state().get_keys().has_tombstone(key);
     let (mut buffer, mut results, clock_ms) = (Vec::new(), Vec::new(), context.get_clock_ms());
-    let row = find_record(context.primary.get_state(), key, &mut buffer).map(|record| {
+    let row = context.primary.get_state().find_key_row(key, &mut buffer).map(|record| {
         let stored = decode_row(record.value);
         KeyRow {
             version: stored.version.unwrap_or(record.version),

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use futures_util::TryStreamExt;
 use stampede_client::Client;
-use stampede_partition::snapshot::has_oversized_row;
+use stampede_partition::snapshot::get_min_cluster_version;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::feed::FeedStatus;
 
-use crate::cluster::find_outdated_server;
 use crate::{Backup, BackupError, ReportProgress};
 
 /// The sizes and the feeds of a backup.
@@ -18,7 +18,8 @@ pub(super) struct BackupContents {
     pub partition_sizes: Vec<u64>,
     /// Each pair of a feed's name and one of its tables.
     feed_tables: BTreeSet<(String, String)>,
-    has_oversized_rows: bool,
+    /// The lowest cluster version that can store all records.
+    min_version: ClusterVersion,
 }
 
 impl BackupContents {
@@ -29,14 +30,14 @@ impl BackupContents {
     ) -> Result<Self, BackupError> {
         let partition_count = backup.get_info().cluster.partition_count;
         let partitions = backup.map_snapshots(&[], |_, snapshot| {
-            let has_oversized_rows =
-                snapshot.iterate_records().any(|record| has_oversized_row(record.mutation));
-            Ok((snapshot.get_byte_count(), snapshot.list_feeds(), has_oversized_rows))
+            let records = snapshot.iterate_records();
+            let min_version = records.map(|record| get_min_cluster_version(record.mutation)).max();
+            Ok((snapshot.get_byte_count(), snapshot.list_feeds(), min_version))
         });
         let contents = partitions.try_fold(Self::default(), |mut contents, loaded| {
             report("checking", loaded.partition.0.into(), partition_count.into());
-            let (byte_count, feeds, has_oversized_rows) = loaded.value;
-            contents.has_oversized_rows |= has_oversized_rows;
+            let (byte_count, feeds, min_version) = loaded.value;
+            contents.min_version = contents.min_version.max(min_version.unwrap_or_default());
             contents.partition_sizes.push(byte_count);
             contents.feed_tables.extend(feeds.into_iter().flat_map(FeedStatus::into_tables));
             std::future::ready(Ok(contents))
@@ -44,14 +45,15 @@ impl BackupContents {
         contents.await
     }
 
-    /// Fails if the backup has a row above the limit, and a server of release 0.2.0 could get it as a primary.
-    pub async fn check_row_lengths(&self, client: &Client) -> Result<(), BackupError> {
-        if self.has_oversized_rows
-            && let Some(server) = find_outdated_server(client).await?
-        {
-            return Err(BackupError::OversizedRow(server));
+    /// Fails if the backup has records that the active version of the cluster lacks (R37).
+    pub async fn check_cluster_version(&self, client: &Client) -> Result<(), BackupError> {
+        let (required, active) =
+            (self.min_version, client.get_upgrade_status().await?.active_version);
+        if active < required {
+            Err(BackupError::ClusterVersion { required, active })
+        } else {
+            Ok(())
         }
-        Ok(())
     }
 
     /// Fails unless the backup has each of `cluster_feeds` with all of its tables, because an image

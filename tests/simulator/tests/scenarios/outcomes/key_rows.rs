@@ -39,7 +39,7 @@ fn query_key(simulation: &mut Simulation, key: &IdempotencyKey) -> Result<Status
 }
 
 /// Sends `transaction` without the checks of the client.
-fn send_write(
+pub fn send_write(
     simulation: &mut Simulation,
     client_index: usize,
     transaction: &Transaction,
