@@ -22,10 +22,7 @@ mod turn;
 pub use agreed_clock::AgreedClock;
 pub use byte_queue::ByteQueue;
 pub use coverage_marks::CoverageMarks;
-pub use cuts::{
-    CutBarrier, CutInput, CutStatus, MAX_CUT_PERIOD, MAX_SMALL_CLUSTER_SIZE, MIN_CUT_PERIOD,
-    SharedCuts,
-};
+pub use cuts::{CutBarrier, CutInput, CutStatus, MAX_CUT_PERIOD, MIN_CUT_PERIOD, SharedCuts};
 pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, SyncReport};
 pub use fetch::{FetchQueue, FetchTicket, Fetches};
 pub use hash_index::{HashIndex, KeyHash};

@@ -62,7 +62,7 @@ pub use self::pending::PendingTable;
 use self::spaces::{STORE_SPACES, get_store_index};
 use self::stores::{NoUndo, Stores};
 use self::undo::UndoLog;
-pub use self::watched_rows::{RecentAddition, WatchedRow, WatchedRows};
+pub use self::watched_rows::{RecentAddition, ResolvedRow, WatchedRow, WatchedRows};
 pub use self::writer::{EntryWriter, WriteObserver};
 
 /// Everything that the log of a partition changes. On a primary it includes the uncommitted entries.

@@ -34,8 +34,6 @@ pub(crate) struct Policies {
     pub client_clock: ClientClock,
     pub period: PeriodEstimator,
     pub timeouts: TimeoutEstimator,
-    /// Whether the worker was saturated, or had contended participants, at the last tick.
-    pub is_under_pressure: bool,
     pub lease_extension: LeaseExtension,
     pub lease_expiries: LeaseExpiries,
     /// The partitions that left a `Prepare` or inquiries unanswered at that time, and have sent nothing

@@ -18,6 +18,7 @@ stampede_base::define_marks! {
     ExpiredId = "expired id",
     InquiryAnsweredAbort = "inquiry answered abort",
     InquiryAnsweredCommit = "inquiry answered commit",
+    IntentPushed = "intent pushed",
     IntentRecovered = "intent recovered",
     IntentStalled = "intent stalled",
     LargeCommitDeferred = "large commit deferred",

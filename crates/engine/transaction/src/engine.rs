@@ -107,7 +107,7 @@ impl Engine {
         if self.due_checks.is_empty() && self.next_tick.take_if(|tick| *tick <= now).is_some() {
             let timeouts = &self.policies.timeouts;
             self.coordinator.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
-            self.policies.is_under_pressure = self.coordinator.adapt_window(pressure, now);
+            self.coordinator.adapt_window(pressure, now);
             self.participant.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
             self.policies.budget.release_jobs();
             self.locks.release_memory();
@@ -412,6 +412,10 @@ impl Engine {
                     operations,
                     None,
                 )
+            }
+            CommitBody::Read(ReadMessage::Push) => coordinator.handle_push(context, sender),
+            CommitBody::Read(ReadMessage::Pushed) => {
+                participant.handle_pushed(context, sender, message.timestamp)
             }
             CommitBody::Read(ref answer) => {
                 coordinator.handle_read_answer(context, sender, message.timestamp, answer)

@@ -31,6 +31,7 @@ mod outcomes;
 mod participant;
 mod pool;
 mod prefetch;
+mod read_budget;
 mod retry;
 mod service;
 mod slots;

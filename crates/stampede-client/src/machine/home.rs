@@ -1,5 +1,6 @@
 //! The choice of a transaction's home partition.
 
+use smallvec::SmallVec;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{Operation, iterate_keys, iterate_operations};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -10,10 +11,11 @@ const DECAY_PERIOD: u32 = 4 * COUNTER_COUNT as u32;
 
 /// A transaction with one operation has no choice of home, so only one in this many is counted.
 const SAMPLING_PERIOD: u32 = 7;
-/// A transaction with this many hot rows locks some of them whichever partition is its home.
+/// A transaction that writes this many hot rows locks some of them whichever partition is its home.
 const MANY_HOT_ROW_COUNT: usize = 4;
-/// Coordinating this many operations costs a worker far more than an intent does.
-const MANY_OPERATION_COUNT: usize = 12;
+/// Coordinating the writes of this many rows costs a worker far more than an intent does. Each smaller transaction
+/// keeps its hottest row free of intents, for which all reads of that row would wait.
+const MANY_ROW_COUNT: usize = 12;
 
 /// Counts recent accesses per row, in a count-min sketch with two counters per row.
 pub(super) struct HomeSelector {
@@ -31,7 +33,7 @@ impl HomeSelector {
 
     /// Returns the partition of the hottest written row, because the home locks no row across a
     /// round trip. Among cold rows the largest write wins, because no `Prepare` repeats
-    /// the home's writes. Large transactions with many hot rows spread their homes instead, or
+    /// the home's writes. Transactions that write many rows, several of them hot, spread their homes instead, or
     /// one worker would coordinate them all. So does a read-only one, which takes no locks: its coldest row wins.
     #[inline]
     pub fn select_home(&mut self, operations: &[u8], partition_count: u16) -> PartitionId {
@@ -42,36 +44,41 @@ impl HomeSelector {
                 return PartitionId::from_key(only.key, partition_count);
             }
         }
-        let (mut best, mut operation_count, mut hot_row_count) = (None, 0, 0);
+        let (mut best, mut hot_row_count) = (None, 0);
+        // The hashes of the distinct written rows, as far as they can still affect the choice.
+        let mut written_rows = SmallVec::<[u64; MANY_ROW_COUNT + MANY_HOT_ROW_COUNT]>::new();
         for operation in iterate_operations(operations) {
-            let access_count = self.record_access(&operation);
-            operation_count += 1;
-            hot_row_count += usize::from(access_count > 0);
+            let hash = hash_row(&operation);
+            let access_count = self.record_access(hash);
             let is_write = operation.kind.is_write();
+            let is_hot = access_count > 0 && hot_row_count < MANY_HOT_ROW_COUNT;
+            if is_write
+                && (is_hot || written_rows.len() < MANY_ROW_COUNT)
+                && !written_rows.contains(&hash)
+            {
+                written_rows.push(hash);
+                hot_row_count += usize::from(is_hot);
+            }
             let preference = if is_write { access_count } else { u16::MAX - access_count };
             let rank = (is_write, preference, operation.bytes.len());
             if best.is_none_or(|(best_rank, _)| best_rank < rank) {
                 best = Some((rank, operation.key));
             }
         }
-        if hot_row_count >= MANY_HOT_ROW_COUNT && operation_count >= MANY_OPERATION_COUNT {
+        if hot_row_count >= MANY_HOT_ROW_COUNT && written_rows.len() >= MANY_ROW_COUNT {
             return PartitionId::from_key(select_arbitrary_key(operations), partition_count);
         }
         PartitionId::from_key(best.map_or(&[], |(_, key)| key), partition_count)
     }
 
-    /// Returns the row's count, or 0 if collisions with other rows can explain it.
+    /// Returns the count of the row with `hash`, or 0 if collisions with other rows can explain it.
     #[inline]
-    fn record_access(&mut self, operation: &Operation) -> u16 {
+    fn record_access(&mut self, hash: u64) -> u16 {
         if self.total_count >= 2 * DECAY_PERIOD {
             self.counts.iter_mut().for_each(|count| *count /= 2);
             self.total_count /= 2;
         }
         self.total_count += 2;
-        let mut hash = xxh3_64(operation.group);
-        if !operation.sort_key.is_empty() {
-            hash ^= xxh3_64(operation.sort_key);
-        }
         let [first, second] = [hash, hash >> 32].map(|bits| {
             let count = &mut self.counts[bits as usize % COUNTER_COUNT];
             *count = count.saturating_add(1);
@@ -83,7 +90,13 @@ impl HomeSelector {
     }
 }
 
-/// Returns the key of one of `operations`, and of a write if there is any. Each is equally likely.
+#[inline]
+fn hash_row(operation: &Operation) -> u64 {
+    let sort_key_hash = if operation.sort_key.is_empty() { 0 } else { xxh3_64(operation.sort_key) };
+    xxh3_64(operation.group) ^ sort_key_hash
+}
+
+/// Returns the key of one of the writes of `operations`. Each is equally likely.
 #[inline(never)]
 fn select_arbitrary_key(operations: &[u8]) -> &[u8] {
     let seed = xxh3_64(operations);
@@ -131,11 +144,31 @@ mod tests {
     }
 
     #[test]
+    fn basket_of_eight_checked_items_keeps_the_hottest_row_as_its_home() {
+        let mut selector = HomeSelector::new();
+        for number in 0..1000 {
+            select_checkout_home(&mut selector, "0", "ada");
+            let mut basket = Transaction::new();
+            for item in (0..8).rev().map(|item| item.to_string()) {
+                basket.check(("stock", &item)).if_exists(true);
+                basket.update(("stock", &item)).add("available", -1);
+            }
+            for table in ["orders", "carts", "keys"] {
+                basket.delete((table, &format!("shopper-{number}")));
+            }
+            let home = selector.select_home(basket.as_bytes(), 4096);
+            assert!(number < 10 || home == PartitionId::from_key(b"0", 4096), "basket {number}");
+        }
+    }
+
+    #[test]
     fn large_baskets_of_hot_rows_spread_their_homes() {
         let mut selector = HomeSelector::new();
         let homes = (0..1000).map(|number| {
             let mut basket = Transaction::new();
-            (1..=20).for_each(|size| basket.get(("stock", &(number % size).to_string())));
+            for item in (0..20).map(|index| index * 50 + number % (index + 1)) {
+                basket.update(("stock", &item.to_string())).add("available", -1);
+            }
             selector.select_home(basket.as_bytes(), 4096)
         });
         let hottest_count = homes.filter(|&home| home == PartitionId::from_key(b"0", 4096)).count();

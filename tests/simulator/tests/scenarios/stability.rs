@@ -67,8 +67,9 @@ fn overload_of_contended_transactions_is_refused_within_three_seconds() {
     experiment.mix =
         BasketMix { min_size: 2, max_size: 10, interactive_fraction: 0.2, ..experiment.mix };
     let report = experiment.run_at_rate(3000.0);
+    // Half of the arrivals are reads, which pass the waiting writes. Under two thirds of those may commit.
     assert!(
-        3 * report.total.commit_count < 2 * report.total.arrival_count,
+        6 * report.total.commit_count < 5 * report.total.arrival_count,
         "no overload:\n{report}"
     );
     assert!(

@@ -41,6 +41,10 @@ pub enum ReadMessage<'a> {
     Outdated,
     /// Only an execution under locks can handle the share.
     NeedsLocks,
+    /// To the home of an intent, under that intent's attempt id: a read waits for it (R82). Needs cluster version 3.
+    Push,
+    /// Answers a push: the attempt can commit only above the message's timestamp.
+    Pushed,
 }
 
 /// What a partition does with its share of a read.

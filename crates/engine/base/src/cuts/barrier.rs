@@ -18,7 +18,7 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 /// clocks choose the same cuts without a message.
 pub const MIN_CUT_PERIOD: Duration = Duration::from_nanos(1 << 22);
 /// Among more servers than this, the slowest one delays most cuts by far more than a commit.
-pub const MAX_SMALL_CLUSTER_SIZE: usize = 8;
+const MAX_SMALL_CLUSTER_SIZE: usize = 8;
 /// The longest period.
 pub const MAX_CUT_PERIOD: Duration = MIN_CUT_PERIOD.saturating_mul(64);
 const _: () = assert!(MAX_CUT_PERIOD.as_nanos() == PROBE_DURATION_NS as u128);

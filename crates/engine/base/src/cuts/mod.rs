@@ -16,9 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
-pub use self::barrier::{
-    CutBarrier, CutInput, CutStatus, MAX_CUT_PERIOD, MAX_SMALL_CLUSTER_SIZE, MIN_CUT_PERIOD,
-};
+pub use self::barrier::{CutBarrier, CutInput, CutStatus, MAX_CUT_PERIOD, MIN_CUT_PERIOD};
 
 /// The [`CutBarrier`] of a server, and copies of the values that its workers read without its lock.
 #[derive(Debug, Default)]

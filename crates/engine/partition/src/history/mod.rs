@@ -4,7 +4,7 @@
 //! and any other write by its before-image. The queues of the feeds hold the same
 //! [`RowChange`]s in the replicated state.
 
-mod cache;
+mod busy_rows;
 mod change;
 mod ring;
 #[cfg(test)]
@@ -23,13 +23,13 @@ use stampede_protocol::transaction::StoredRow;
 use stampede_state::{PartitionState, Term};
 use stampede_store::{GroupHash, Key, Record, Store};
 
-use self::cache::RowVersionId;
+use self::busy_rows::RowId;
 pub use self::change::{CommitStamp, Effect, RowChange, add_to_field, decode_stored_row};
 pub use self::ring::RowHistory;
 use self::ring::{RetainedChange, Undo};
 
-/// The number of visited changes from which a rollback is cached.
-const MIN_CACHED_CHANGE_COUNT: usize = 4;
+/// A read that meets more changes of its row's group uses an [index](busy_rows).
+const MAX_UNINDEXED_CHANGE_COUNT: usize = 8;
 
 /// A row at a timestamp.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,21 +118,24 @@ impl<'a> HistoryView<'a> {
         let Self { history: Some(history), partition, timestamp, .. } = self else {
             return RowAt::Current;
         };
-        let id = RowVersionId { partition, key, hash, timestamp };
-        if let Some(row) = history.cache.find_row(id) {
-            return row;
-        }
+        let read_current = || self.rows.get_with_hash(key, hash);
         let mut rollback = Rollback::default();
-        for change in self.iterate_changes(key.group, hash) {
+        for (change, index) in self.iterate_changes(key.group, hash).zip(0..) {
+            if index == MAX_UNINDEXED_CHANGE_COUNT
+                && let Some(row) = history.busy_rows.borrow_mut().read_row(
+                    history,
+                    RowId { partition, key, hash },
+                    timestamp,
+                    |exclusion| build_row(exclusion, read_current),
+                )
+            {
+                return row;
+            }
             if change.key.sort_key == key.sort_key {
-                rollback.add_change(&change, self.timestamp);
+                rollback.add_change(&change, timestamp);
             }
         }
-        let row = rollback.build_row(|| self.rows.get_with_hash(key, hash));
-        if rollback.previous_versions.len() >= MIN_CACHED_CHANGE_COUNT {
-            history.cache.insert_row(id, &row);
-        }
-        row
+        build_row(rollback.into_exclusion(), read_current)
     }
 
     /// Returns the rows of `group` that are not [`RowAt::Current`], by sort key, among those that satisfy
@@ -153,10 +156,8 @@ impl<'a> HistoryView<'a> {
             }
         }
         let rows = rollbacks.into_iter().map(|(sort_key, rollback)| {
-            (
-                sort_key,
-                rollback.build_row(|| self.rows.get_with_hash(Key { group, sort_key }, hash)),
-            )
+            let read_current = || self.rows.get_with_hash(Key { group, sort_key }, hash);
+            (sort_key, build_row(rollback.into_exclusion(), read_current))
         });
         rows.filter(|(_, row)| *row != RowAt::Current).collect()
     }
@@ -175,11 +176,19 @@ impl<'a> HistoryView<'a> {
 
 /// What undoes the changes of one row above a timestamp.
 #[derive(Default)]
-struct Rollback<'a> {
+struct Exclusion<'a> {
     /// The value before the oldest excluded write that is no addition. It is empty for an absent row.
     replaced_value: Option<&'a [u8]>,
     /// For each field, the sum of the excluded additions before that write.
     deltas: SmallVec<[(&'a [u8], i64); 2]>,
+    /// The version of the row without those changes.
+    version: LogIndex,
+}
+
+/// Computes an [`Exclusion`] from the changes of a row.
+#[derive(Default)]
+struct Rollback<'a> {
+    exclusion: Exclusion<'a>,
     excluded_count: usize,
     /// The version before each change, the newest first.
     previous_versions: SmallVec<[LogIndex; 16]>,
@@ -194,17 +203,18 @@ impl<'a> Rollback<'a> {
             return;
         }
         self.excluded_count += 1;
+        let Exclusion { replaced_value, deltas, .. } = &mut self.exclusion;
         match change.undo {
             Undo::Restore(value) => {
-                self.replaced_value = Some(value);
-                self.deltas.clear();
+                *replaced_value = Some(value);
+                deltas.clear();
             }
             Undo::Subtract(terms) => {
                 for Term { field, delta, .. } in Term::iterate(terms).filter(|term| term.delta != 0)
                 {
-                    match self.deltas.iter_mut().find(|(other, _)| is_same_name(other, field)) {
+                    match deltas.iter_mut().find(|(other, _)| is_same_name(other, field)) {
                         Some((_, sum)) => *sum = sum.wrapping_add(delta),
-                        None => self.deltas.push((field, delta)),
+                        None => deltas.push((field, delta)),
                     }
                 }
             }
@@ -212,21 +222,33 @@ impl<'a> Rollback<'a> {
     }
 
     #[inline]
-    fn build_row(&self, read_current: impl Fn() -> Option<Record<'a>>) -> RowAt {
-        let Some(version_index) = self.excluded_count.checked_sub(1) else { return RowAt::Current };
-        let base = self.replaced_value.or_else(|| Some(read_current()?.value));
-        let Some(base @ [_, ..]) = base else { return RowAt::Absent };
-        let mut version = Some(self.previous_versions[version_index]);
-        if is_mutated("past-row-has-current-version") {
-            version = version.max(read_current().map(|record| record.version));
-        }
-        let stored = StoredRow { version, ..decode_stored_row(base) };
-        let mut value = Vec::with_capacity(stored.get_encoded_length());
-        stored.encode(&mut value);
-        let row_offset = value.len() - stored.row.len();
-        for &(field, delta) in &self.deltas {
-            add_to_field(&mut value, row_offset, field, delta.wrapping_neg());
-        }
-        RowAt::Past(value)
+    fn into_exclusion(self) -> Option<Exclusion<'a>> {
+        let version = self.previous_versions[self.excluded_count.checked_sub(1)?];
+        Some(Exclusion { version, ..self.exclusion })
     }
+}
+
+/// Returns the row that `read_current` finds, without the changes of `exclusion`.
+#[inline]
+fn build_row<'a>(
+    exclusion: Option<Exclusion>,
+    read_current: impl Fn() -> Option<Record<'a>>,
+) -> RowAt {
+    let Some(Exclusion { replaced_value, deltas, version }) = exclusion else {
+        return RowAt::Current;
+    };
+    let base = replaced_value.or_else(|| Some(read_current()?.value));
+    let Some(base @ [_, ..]) = base else { return RowAt::Absent };
+    let version = match is_mutated("past-row-has-current-version") {
+        true => read_current().map_or(version, |record| record.version),
+        false => version,
+    };
+    let stored = StoredRow { version: Some(version), ..decode_stored_row(base) };
+    let mut value = Vec::with_capacity(stored.get_encoded_length());
+    stored.encode(&mut value);
+    let row_offset = value.len() - stored.row.len();
+    for (field, delta) in deltas {
+        add_to_field(&mut value, row_offset, field, delta.wrapping_neg());
+    }
+    RowAt::Past(value)
 }

@@ -3,7 +3,7 @@
 //! Changes are numbered. Each links to the previous one whose group has the same hash bucket, so trimming
 //! the oldest segment needs no update of an index.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use stampede_protocol::time::CommitTimestamp;
 use stampede_store::prefetch::{prefetch_elements, prefetch_value};
 use stampede_store::{GroupHash, Key};
 
-use crate::history::cache::RollbackCache;
+use crate::history::busy_rows::BusyRows;
 use crate::history::{CommitStamp, Effect, RowChange, decode_stored_row};
 
 /// A segment is trimmed once the closed segments exceed this size, or it is this much older than the newest.
@@ -29,6 +29,9 @@ const WORK_BYTES_PER_CHANGE: usize = 32;
 /// How far ahead of its end the open segment is prefetched.
 const PREFETCH_DISTANCE_BYTES: usize = 512;
 
+/// Numbers the changes of one worker in the order of their application.
+pub(super) type ChangeNumber = u64;
+
 /// How to undo a change.
 #[derive(Clone, Copy)]
 pub(super) enum Undo<'a> {
@@ -40,6 +43,7 @@ pub(super) enum Undo<'a> {
 
 pub(super) struct RetainedChange<'a> {
     pub key: Key<'a>,
+    pub number: ChangeNumber,
     pub timestamp: CommitTimestamp,
     pub previous_version: LogIndex,
     pub undo: Undo<'a>,
@@ -51,7 +55,7 @@ struct ChangeHeader {
     max_timestamp: CommitTimestamp,
     previous_version: LogIndex,
     /// The number of the previous change in the same bucket.
-    previous_number: u64,
+    previous_number: ChangeNumber,
     /// Where the group, the sort key and the bytes of the [`Undo`] start in [`Segment::bytes`].
     offset: u32,
     undo_length: u32,
@@ -84,13 +88,13 @@ pub struct RowHistory {
     open_segment_number: u64,
     max_timestamp: CommitTimestamp,
     /// The number of the newest change of each bucket.
-    buckets: Box<[u64; BUCKET_COUNT]>,
+    buckets: Box<[ChangeNumber; BUCKET_COUNT]>,
     /// The newest first.
     closed_segments: VecDeque<Segment>,
     closed_bytes: usize,
     floor: CommitTimestamp,
     visited_count: Cell<usize>,
-    pub(super) cache: RollbackCache,
+    pub(super) busy_rows: RefCell<BusyRows>,
 }
 
 impl Default for RowHistory {
@@ -104,7 +108,7 @@ impl Default for RowHistory {
             closed_bytes: 0,
             floor: CommitTimestamp::ZERO,
             visited_count: Cell::new(0),
-            cache: RollbackCache::default(),
+            busy_rows: RefCell::default(),
         }
     }
 }
@@ -118,7 +122,6 @@ impl RowHistory {
         stamp: CommitStamp,
         change: &RowChange,
     ) {
-        self.cache.invalidate_row(change.hash, stamp.timestamp);
         let segment = &self.open_segment;
         if segment.headers.len() as u64 == SEGMENT_LENGTH || segment.bytes.len() >= SEGMENT_BYTES {
             self.close_segment();
@@ -181,20 +184,15 @@ impl RowHistory {
         hash: GroupHash,
         timestamp: CommitTimestamp,
     ) -> impl Iterator<Item = RetainedChange<'a>> {
-        let mut number = self.buckets[to_bucket(hash)];
+        let mut next_number = self.buckets[to_bucket(hash)];
         std::iter::from_fn(move || {
             loop {
-                let segment = match self.open_segment_number - number / SEGMENT_LENGTH {
-                    0 => &self.open_segment,
-                    age => self.closed_segments.get(age as usize - 1)?,
-                };
-                let header = &segment.headers[(number % SEGMENT_LENGTH) as usize];
+                let (header, bytes) = self.find_change(next_number)?;
                 if header.max_timestamp <= timestamp {
                     return None;
                 }
-                number = header.previous_number;
+                let number = std::mem::replace(&mut next_number, header.previous_number);
                 self.visited_count.update(|count| count + 1);
-                let bytes = &segment.bytes[header.offset as usize..];
                 let (own_group, bytes) = bytes.split_at(header.group_length.into());
                 if header.partition != partition || own_group != group {
                     continue;
@@ -203,12 +201,38 @@ impl RowHistory {
                 let to_undo = if header.is_addition { Undo::Subtract } else { Undo::Restore };
                 return Some(RetainedChange {
                     key: Key { group: own_group, sort_key },
+                    number,
                     timestamp: header.timestamp,
                     previous_version: header.previous_version,
                     undo: to_undo(&bytes[..header.undo_length as usize]),
                 });
             }
         })
+    }
+
+    /// Returns the number of the newest change.
+    #[inline]
+    pub(super) fn get_last_number(&self) -> ChangeNumber {
+        self.open_segment_number * SEGMENT_LENGTH + self.open_segment.headers.len() as u64 - 1
+    }
+
+    /// Returns the bytes of the [`Undo`] of the change `number`, which is above the floor.
+    pub(super) fn get_undo_bytes(&self, number: ChangeNumber) -> &[u8] {
+        let (header, bytes) =
+            self.find_change(number).expect("changes above the floor are retained");
+        let key_length = usize::from(header.group_length) + usize::from(header.sort_key_length);
+        &bytes[key_length..][..header.undo_length as usize]
+    }
+
+    /// Returns the header of the change `number` and its segment's bytes from its offset, unless it is trimmed.
+    #[inline(always)]
+    fn find_change(&self, number: ChangeNumber) -> Option<(&ChangeHeader, &[u8])> {
+        let segment = match self.open_segment_number - number / SEGMENT_LENGTH {
+            0 => &self.open_segment,
+            age => self.closed_segments.get(age as usize - 1)?,
+        };
+        let header = &segment.headers[(number % SEGMENT_LENGTH) as usize];
+        Some((header, &segment.bytes[header.offset as usize..]))
     }
 
     #[cfg(test)]
@@ -232,6 +256,8 @@ impl RowHistory {
             segment.bytes.shrink_to(2 * SEGMENT_BYTES);
             self.open_segment = segment;
         }
+        let first_segment_number = self.open_segment_number - self.closed_segments.len() as u64;
+        self.busy_rows.get_mut().trim_changes(first_segment_number * SEGMENT_LENGTH, self.floor);
     }
 }
 

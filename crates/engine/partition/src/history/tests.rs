@@ -117,23 +117,60 @@ fn row_at_each_timestamp_has_the_writes_at_or_below_it() {
     }
 }
 
+/// Returns the row with an empty sort key at `timestamp`, by a read of the row and by a scan, which has no index.
+fn read_and_scan_row(Primary { rows, history, .. }: &Primary, timestamp: u64) -> [RowAt; 2] {
+    let (timestamp, hash) = (CommitTimestamp(timestamp), rows.hash_group(GROUP));
+    let view = HistoryView { history: Some(history), rows, partition: PARTITION, timestamp };
+    let scanned = view.read_changed_rows(GROUP, hash, <[u8]>::is_empty).pop_first();
+    history.take_work_bytes();
+    let row = view.read_row(Key { group: GROUP, sort_key: &[] }, hash);
+    [row, scanned.map_or(RowAt::Current, |(_, row)| row)]
+}
+
 #[test]
-fn repeated_read_visits_no_change_until_one_at_or_below_its_timestamp_is_applied() {
-    let read_count = |Primary { rows, history, .. }: &Primary| {
-        let timestamp = CommitTimestamp(10);
-        let view = HistoryView { history: Some(history), rows, partition: PARTITION, timestamp };
-        let row = view.read_row(Key { group: GROUP, sort_key: &[] }, rows.hash_group(GROUP));
-        let RowAt::Past(value) = row else { panic!("the row is {row:?}") };
-        (decode_count(&value).unwrap(), history.take_work_bytes() > 0)
-    };
+fn read_of_a_busy_row_visits_only_the_changes_since_the_previous_read() {
     let mut primary = Primary::new();
-    primary.apply_write(&[], Write::Put(100), 1, "");
-    (11..20).for_each(|timestamp| primary.apply_write(&[], Write::Add(-1), timestamp, ""));
-    assert_eq!(read_count(&primary), (100, true));
-    primary.apply_write(&[], Write::Add(-1), 20, "");
-    assert_eq!(read_count(&primary), (100, false));
-    primary.apply_write(&[], Write::Add(-7), 10, "");
-    assert_eq!(read_count(&primary), (93, true));
+    primary.apply_write(&[], Write::Put(0), 1, "");
+    for timestamp in 2..1500 {
+        primary.apply_write(&[], Write::Add(1), timestamp, "");
+        let Some(read_timestamp @ 1..) = timestamp.checked_sub(1000) else { continue };
+        let [RowAt::Past(value), _] = read_and_scan_row(&primary, read_timestamp) else {
+            panic!("the row has changed since {read_timestamp}")
+        };
+        assert_eq!(decode_count(&value), Some(read_timestamp as i64 - 1));
+        // Undoing the changes would take 64,000 bytes.
+        let work_bytes = primary.history.take_work_bytes();
+        assert!(read_timestamp == 1 || work_bytes < 1000, "work_bytes={work_bytes}");
+    }
+}
+
+#[test]
+fn index_of_a_busy_row_agrees_with_a_rollback_while_the_history_is_trimmed() {
+    let (mut primary, mut rng) = (Primary::new(), SmallRng::seed_from_u64(2));
+    let (note, mut final_timestamp) = ("x".repeat(30_000), 1);
+    primary.apply_write(&[], Write::Put(0), final_timestamp, "");
+    for _ in 0..600 {
+        let mut timestamps = Vec::from_iter(final_timestamp + 1..=final_timestamp + 12);
+        timestamps.shuffle(&mut rng);
+        for (index, &timestamp) in timestamps.iter().enumerate() {
+            primary.apply_write(&[], Write::Add(rng.random_range(-9..9)), timestamp, "");
+            let pending = timestamps[index + 1..].iter().min();
+            let resolved = pending.map_or(final_timestamp + 12, |pending| pending - 1);
+            let floor = primary.history.get_floor().0.max(resolved.saturating_sub(300));
+            if rng.random_bool(0.2) && floor <= resolved {
+                let timestamp = rng.random_range(floor..=resolved);
+                let [row, expected] = read_and_scan_row(&primary, timestamp);
+                assert_eq!(row, expected, "timestamp={timestamp}");
+            }
+        }
+        final_timestamp += 14;
+        if rng.random_bool(0.1) {
+            primary.apply_write(&[], Write::Delete, final_timestamp - 1, "");
+            primary.apply_write(&[], Write::Put(7), final_timestamp, "");
+        }
+        primary.apply_write(b"large", Write::Put(0), final_timestamp, &note);
+    }
+    assert!(primary.history.get_floor().0 > final_timestamp / 2);
 }
 
 #[test]

@@ -37,7 +37,8 @@ pub(crate) fn check_queue(context: &mut Context, is_stalled: bool) -> Result<(),
         && (request_count >= MAX_STALLED_QUEUE_LENGTH || request_bytes as usize >= max_bytes / 2)
     {
         let message = "too many transactions already wait for an unavailable partition";
-        return Err(Error::new(ErrorCode::Unavailable, message));
+        // Clients that know a primary would retry `Unavailable` without a budget.
+        return Err(create_overload_error(context, message));
     }
     if request_count >= MAX_QUEUE_LENGTH || request_bytes as usize >= max_bytes {
         return Err(create_overload_error(context, "too many transactions are in progress"));

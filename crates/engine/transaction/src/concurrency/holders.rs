@@ -46,7 +46,9 @@ pub(super) struct Claim {
     pub mode: Mode,
     /// Whether the holder is a reservation, or an intent that has replaced one.
     pub was_reserved: bool,
+    /// Votes ascend with the claims of a lock, except for those that a push has raised (R82).
     vote: CommitTimestamp,
+    is_pushed: bool,
     number: ClaimNumber,
     previous: Option<u32>,
     next: Option<u32>,
@@ -87,6 +89,7 @@ impl Holders {
             Holder::Reservation(_) => (None, CommitTimestamp::ZERO),
             Holder::Report(timestamp) => (None, timestamp),
         };
+        claim.is_pushed = false;
         claim.rank = requester.rank;
         claim.was_reserved = claim.intent.is_none() || requester.reservation.is_some();
         claim.mode = mode;
@@ -103,7 +106,10 @@ impl Holders {
         match next {
             Some(next) => self.claims[next].previous = Some(claim_index),
             None if mode == Mode::Guard => {}
-            None => (lock.oldest_claim_number, lock.oldest_vote) = (self.next_number, claim.vote),
+            None => {
+                (lock.oldest_claim, lock.oldest_claim_number) = (claim_index, self.next_number);
+                lock.lowest_vote = claim.vote;
+            }
         }
         self.next_number += 1;
         if let Holder::Reservation(reservation) = holder {
@@ -123,7 +129,7 @@ impl Holders {
     ) -> Option<(LockId, Mode)> {
         let (claim_index, id) = held.claims.pop()?;
         let lock = &mut table[id];
-        let Claim { mode, previous, next, ref ledger_entries, .. } = self.claims[claim_index];
+        let Claim { mode, vote, previous, next, ref ledger_entries, .. } = self.claims[claim_index];
         ledger_entries.iter().for_each(|entry| lock.ledger.remove_entry(entry));
         lock.holder_counts[mode as usize] -= 1;
         match previous {
@@ -133,11 +139,54 @@ impl Holders {
         if let Some(next) = next {
             self.claims[next].previous = previous;
         } else if let Some(previous) = previous.filter(|_| mode != Mode::Guard) {
-            lock.oldest_claim_number = self.claims[previous].number;
-            lock.oldest_vote = self.claims[previous].vote;
+            (lock.oldest_claim, lock.oldest_claim_number) =
+                (previous, self.claims[previous].number);
+        }
+        if mode != Mode::Guard && vote == lock.lowest_vote && lock.first_claim.is_some() {
+            self.update_lowest_vote(lock);
         }
         self.claims.free_item(claim_index);
         Some((id, mode))
+    }
+
+    /// Raises the vote of the claims of `held` to `timestamp`. Passes each lock whose lowest vote rises to `notify`.
+    pub fn raise_vote(
+        &mut self,
+        table: &mut LockTable,
+        held: &HeldLocks,
+        timestamp: CommitTimestamp,
+        mut notify: impl FnMut(&mut LockTable, LockId),
+    ) {
+        for &(claim_index, id) in &held.claims {
+            let (claim, lock) = (&mut self.claims[claim_index], &mut table[id]);
+            if claim.mode == Mode::Guard || claim.vote >= timestamp {
+                continue;
+            }
+            claim.is_pushed = true;
+            let old_vote = std::mem::replace(&mut claim.vote, timestamp);
+            if old_vote == lock.lowest_vote {
+                self.update_lowest_vote(lock);
+                if lock.lowest_vote > old_vote {
+                    notify(table, id);
+                }
+            }
+        }
+    }
+
+    /// Recomputes the lowest vote of `lock`, which has a claim that is no guard, after a claim has lost that vote.
+    #[inline]
+    fn update_lowest_vote(&self, lock: &mut Lock) {
+        let mut claim = &self.claims[lock.oldest_claim];
+        let mut lowest = claim.vote;
+        // No claim has a lower vote than an older one that was not pushed.
+        while claim.is_pushed
+            && lowest > lock.lowest_vote
+            && let Some(previous) = claim.previous
+        {
+            claim = &self.claims[previous];
+            lowest = lowest.min(claim.vote);
+        }
+        lock.lowest_vote = lowest;
     }
 
     /// Iterates over the lock and the claim of each access of `held`.

@@ -37,10 +37,12 @@ pub(super) struct Lock {
     pub holder_counts: [u32; Mode::ALL.len()],
     /// The start of the list of the holders' claims, without those in [`Mode::Guard`].
     pub first_claim: Option<u32>,
-    /// The number of the last claim in that list, if there is one.
+    /// The last claim in that list, if there is one.
+    pub oldest_claim: u32,
+    /// Its number.
     pub oldest_claim_number: ClaimNumber,
-    /// The vote of that claim.
-    pub oldest_vote: CommitTimestamp,
+    /// The lowest vote in that list.
+    pub lowest_vote: CommitTimestamp,
     /// No holder is younger.
     pub youngest_rank: Rank,
     /// Empty for a range.
@@ -114,12 +116,11 @@ impl Lock {
         self.holder_counts[Mode::Add as usize] > 0
     }
 
-    /// Returns the lowest vote of the intents that may write the row. Votes ascend with their claims, and
-    /// only guards share a row with such an intent.
+    /// Returns the lowest vote of the intents that may write the row. Only guards share a row with such an intent.
     #[inline]
     pub fn get_lowest_vote(&self) -> Option<CommitTimestamp> {
         (self.has_pending_additions() || self.holder_counts[Mode::Write as usize] > 0)
-            .then_some(self.oldest_vote)
+            .then_some(self.lowest_vote)
     }
 
     /// Applies the escrow bounds. A failure adds nothing, so it only has to be certain.

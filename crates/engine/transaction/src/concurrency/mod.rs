@@ -231,6 +231,26 @@ impl LockManager {
         waiter
     }
 
+    /// Returns whether a read at a timestamp waits on a row that the intent of `held` writes.
+    pub fn has_waiting_read(&self, held: &HeldLocks) -> bool {
+        let mut is_found = false;
+        for (id, claim) in self.holders.iterate_held(held) {
+            if matches!(claim.mode, Mode::Add | Mode::Write) {
+                self.table.visit_overlapping(id, |other| {
+                    is_found |= self.table[other].has_blocked_waiter(WaiterClass::TIMESTAMPED);
+                });
+            }
+        }
+        is_found
+    }
+
+    /// Lets the reads at or below `timestamp` pass the intent of `held`, which can only commit above it (R82).
+    pub fn raise_vote(&mut self, held: &HeldLocks, timestamp: CommitTimestamp) {
+        self.holders.raise_vote(&mut self.table, held, timestamp, |table, id| {
+            self.waiters.record_change(table, id);
+        });
+    }
+
     #[inline]
     fn visit_locks(
         &self,

@@ -72,7 +72,7 @@ use crate::outcomes::{
     create_used_id_error, is_foreign_commit, respond_if_decided, respond_if_executed,
     respond_to_resend,
 };
-use crate::participant::{AnsweredRead, ReadShares};
+use crate::participant::{AnsweredRead, ReadShares, try_read_resolved_rows};
 use crate::retry::{ISOLATION_DELAY, TimeoutEstimator};
 use crate::{Departure, Messenger, PartitionService};
 
@@ -96,7 +96,7 @@ impl Coordinator {
 
     #[inline]
     pub fn get_active_task_count(&self) -> usize {
-        self.attempts.get_active_task_count() + self.reads.get_read_count()
+        self.attempts.get_active_task_count()
     }
 
     #[inline]
@@ -244,6 +244,15 @@ impl Coordinator {
         }
         let is_started = match self.execute_at_once(context, caller, execute)? {
             None => true,
+            Some(_) if execute.consistency == Consistency::Stale => {
+                can_read_without_locks(execute)
+                    && try_read_resolved_rows(
+                        context,
+                        caller,
+                        operations,
+                        &mut self.reads.local_results,
+                    )?
+            }
             // A strict read that waits for other writes holds little back, because those take turns anyway.
             Some(PendingAdditions::None) if execute.consistency == Consistency::Strict => false,
             // A passive read needs no cuts (R20).
@@ -277,17 +286,7 @@ impl Coordinator {
         if !can_read_without_locks(execute) {
             return Ok(false);
         }
-        if !self.attempts.window.has_read_capacity(self.reads.get_part_count()) {
-            return match context.is_cluster_large() || execute.consistency != Consistency::Strict {
-                true => Err(crate::admission::create_overload_error(
-                    context,
-                    "too many reads are in progress",
-                )),
-                false => Ok(false),
-            };
-        }
-        check_queue(context, false)?;
-        Ok(self.reads.start_read(context, caller, execute, runs, needs_cuts))
+        self.reads.start_read(context, caller, execute, runs, needs_cuts)
     }
 
     /// Handles the `answer` of `sender`, whose clock was `clock`, to a read without locks.
@@ -500,6 +499,21 @@ impl Coordinator {
         }
     }
 
+    /// Answers the push of `sender`, which has raised the clock, if its attempt is undecided here (R82).
+    pub fn handle_push(&mut self, context: &mut Context, sender: Address) {
+        let home = context.service.partition;
+        let is_undecided = match self.attempts.find_attempt(home, sender.attempt) {
+            Some(slot) => {
+                !matches!(self.attempts.slots[slot], Attempt::Decided(_))
+                    || is_mutated("push-passes-a-decision")
+            }
+            None => self.tokens.is_open(home, sender.attempt),
+        };
+        if is_undecided {
+            context.send_message(sender, ImmediateMessage::Read(ReadMessage::Pushed));
+        }
+    }
+
     /// Starts to load the read whose current pass is `attempt`.
     #[inline]
     pub fn prefetch_read(&self, attempt: AttemptId) {
@@ -597,10 +611,9 @@ impl Coordinator {
         stampede_base::shrink_buffer(&mut self.results);
     }
 
-    /// Adapts the [window] to the load of the worker, once in each tick. Returns whether it is under pressure.
-    pub fn adapt_window(&mut self, pressure: &Pressure, now: Timestamp) -> bool {
+    /// Adapts the [window] to the load of the worker, once in each tick.
+    pub fn adapt_window(&mut self, pressure: &Pressure, now: Timestamp) {
         self.attempts.window.update_limit(pressure, now);
-        self.attempts.window.is_under_pressure(now)
     }
 
     /// Draws the home's token, reads the decisions of earlier primaries, and sends them again.
@@ -645,7 +658,7 @@ impl Coordinator {
         if !departure.is_provisional {
             self.tokens.remove_token(home);
         }
-        self.reads.abandon_work(messenger, service, departure);
+        self.reads.abandon_work(messenger, home, departure);
         for slot in self.attempts.slots.list_slots(home) {
             if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
                 &mut self.attempts.slots[slot]
@@ -799,12 +812,17 @@ impl Coordinator {
                     Err(error)
                 }
                 Evaluation::Blocked { is_stalled } => {
-                    check_queue(context, is_stalled)?;
-                    let accesses =
-                        if is_stalled || id.is_some() { &[] } else { execution.get_accesses() };
-                    return Ok(Some(
-                        context.locks.classify_additions(requester.partition, accesses),
-                    ));
+                    let accesses = if id.is_some() { &[] } else { execution.get_accesses() };
+                    let additions = context.locks.classify_additions(requester.partition, accesses);
+                    let takes_locks = additions == PendingAdditions::None
+                        && execute.consistency == Consistency::Strict;
+                    if takes_locks || !can_read_without_locks(execute) {
+                        check_queue(context, is_stalled)?;
+                    } else if is_stalled {
+                        // A read cannot pass a stalled intent passively.
+                        return Ok(Some(PendingAdditions::Different));
+                    }
+                    return Ok(Some(additions));
                 }
                 Evaluation::Deferred => return Ok(Some(PendingAdditions::None)),
             };

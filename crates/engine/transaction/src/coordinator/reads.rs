@@ -5,16 +5,13 @@
 //! | Strict, while no row is known to be busy | A probe, and then a read of the unchanged rows |
 //! | Strict, otherwise | One read at the next certified cut |
 //! | Snapshot | A probe, and then a read at the highest clock |
-//! | Stale | One read at the clock of the home |
+//! | Stale, of several partitions | One read at the clock of the home |
 //!
 //! Equal strict reads that await the same cut share one read, so a hot row is evaluated once for each cut.
 //!
 //! A read takes locks once its passes or the cuts keep failing, because locks guarantee progress. But on a hot row
-//! they block the writers, whose intents then delay further reads. So a read that is merely slow takes none. If a
-//! partition does not answer, a strict read locks that one first, and any other read fails.
-//!
-//! In a small cluster, a strict read takes locks at the read timeout if its worker is overloaded or its transactions
-//! already wait for locks. It then counts in the window of `Prepare`s, which starts the refusals.
+//! they block the writers, whose intents then delay further reads. So a read that is merely slow takes none,
+//! whatever the load. It waits within the [budget](crate::read_budget) until its timeout.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -39,16 +36,16 @@ use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionResponse
 use super::conclusion::{finish_trace, pace_callers, start_trace};
 use super::plan::{Plan, Runs, Share, SpareBuffers};
 use super::votes::compute_result_share;
-use crate::admission::check_queue;
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::coverage_marks::Mark;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, ImmediateMessage, ImmediateResponse};
 use crate::participant::{AnsweredRead, ReadShares};
+use crate::read_budget::{CALLER_BYTES, ReadBudget, compute_read_bytes};
 use crate::retry::ISOLATION_DELAY;
 use crate::slots::{Slot, Slots};
-use crate::{Departure, Messenger, PartitionService};
+use crate::{Departure, Messenger};
 
 /// The low bits of the number of a read's attempt are its slot.
 const SLOT_BITS: u32 = 20;
@@ -57,7 +54,7 @@ const MAX_CUT_SERVER_COUNT: usize = 128;
 /// How often a worker renews the demand for cuts.
 const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
 
-/// A read that tolerates delays repeats this many failed passes without locks, however long they take.
+/// A read repeats this many failed passes without locks, however long they take.
 const MIN_REPETITION_COUNT: u8 = 3;
 /// The callers that share one read. It bounds the work of one answer.
 const MAX_SHARING_CALLER_COUNT: usize = 256;
@@ -93,13 +90,6 @@ enum Pass {
     /// Waits for a certified cut above this timestamp.
     AwaitingCut(CommitTimestamp),
     Reading,
-}
-
-/// Why a read cannot go on without locks.
-enum Obstacle {
-    /// The read or the cuts have timed out.
-    Timeout,
-    SilentPartition(PartitionId),
 }
 
 /// The unanswered request of a [`Part`].
@@ -175,8 +165,7 @@ impl LockingRead {
 #[derive(Default)]
 pub(super) struct Reads {
     slots: Slots<Read>,
-    /// The parts of all reads in `slots`.
-    part_count: usize,
+    budget: ReadBudget,
     /// The reads that wait for a cut above each timestamp, which ascend.
     cut_waiters: VecDeque<(CommitTimestamp, Job)>,
     /// For each hash of the operations, the slot of the last read that began by awaiting a cut.
@@ -185,6 +174,8 @@ pub(super) struct Reads {
     certified: CommitTimestamp,
     next_demand_time: Timestamp,
     next_request_time: Timestamp,
+    /// For the results of a read that is answered at once.
+    pub local_results: Vec<u8>,
     spare_buffers: SpareBuffers,
     /// For [`Read::results`], and for merging them.
     result_buffers: SpareBuffers,
@@ -194,11 +185,6 @@ impl Reads {
     #[inline]
     pub fn get_read_count(&self) -> usize {
         self.slots.get_item_count()
-    }
-
-    #[inline]
-    pub fn get_part_count(&self) -> usize {
-        self.part_count
     }
 
     #[inline]
@@ -219,7 +205,8 @@ impl Reads {
         }
     }
 
-    /// Starts `execute`, whose operations have `runs`. Returns false if it has to take locks.
+    /// Starts `execute`, whose operations have `runs`. Returns false if it has to take locks. An error
+    /// is a refusal.
     pub fn start_read(
         &mut self,
         context: &mut Context,
@@ -227,34 +214,34 @@ impl Reads {
         execute: &Execute,
         runs: &mut Runs,
         needs_cuts: bool,
-    ) -> bool {
+    ) -> Result<bool, Error> {
         let (slot, status) = (self.slots.get_next_slot(), context.messenger.turn.cut_status);
         let uses_cut =
             execute.consistency == Consistency::Strict && context.now < status.demand_end;
         if slot.0 >> SLOT_BITS > 0 || uses_cut && !can_await_cut(context) {
             // If the cuts ended, later reads would wait for their long timeout again.
-            if uses_cut && needs_cuts && context.is_cluster_large() {
+            if uses_cut && needs_cuts {
                 self.record_demand(context.messenger.turn);
             }
-            return false;
+            return Ok(false);
         }
-        // The locks of one partition delay its own writers for one commit, whereas a cut delays all servers.
-        let prefers_locks = execute.consistency == Consistency::Strict
-            && context.is_cluster_large()
-            && runs.is_local(context.service.partition);
-        if prefers_locks && !uses_cut {
-            return false;
-        }
-        let needs_cuts = needs_cuts && !prefers_locks;
+        let unresponsive = &context.policies.unresponsive_partitions;
+        let is_stalled = !unresponsive.is_empty()
+            && runs.iterate_partitions().any(|partition| unresponsive.contains_key(&partition));
         if uses_cut {
             self.recent_slots.resize(RECENT_SLOT_COUNT, slot);
             let index = FxBuildHasher.hash_one(execute.operations) as usize % RECENT_SLOT_COUNT;
-            if self.try_join_read(context, self.recent_slots[index], caller, execute, needs_cuts) {
-                return true;
+            if self.can_join_read(context, self.recent_slots[index], execute) {
+                self.budget.charge_bytes(context, CALLER_BYTES, is_stalled)?;
+                context.record_mark(Mark::ReadJoinedEqualRead);
+                let read = &mut self.slots[self.recent_slots[index]];
+                read.callers.push(caller);
+                read.needs_cuts |= needs_cuts;
+                return Ok(true);
             }
             self.recent_slots[index] = slot;
         }
-        let mut parts = SmallVec::new();
+        let mut parts = SmallVec::<[_; 4]>::new();
         let operations = self.spare_buffers.copy_operations(execute.operations);
         let plan = Plan::new(
             operations,
@@ -271,10 +258,9 @@ impl Reads {
             },
         );
         let timeout = Duration::from_millis(execute.timeout_ms.into());
-        let check_delay = match context.is_cluster_large() {
-            true => context.policies.timeouts.get_retry_interval(),
-            false => context.get_read_timeout(),
-        };
+        let byte_count = compute_read_bytes(parts.len(), execute.operations.len()) + CALLER_BYTES;
+        self.budget.charge_bytes(context, byte_count, is_stalled)?;
+        let check_delay = context.policies.timeouts.get_retry_interval();
         let mut trace = start_trace(context, execute.operations);
         trace.enter_stage(Stage::Votes, context.now);
         let read = Read {
@@ -294,43 +280,27 @@ impl Reads {
             needs_cuts,
             trace,
         };
-        context.service.load.add_request(execute.operations.len());
-        self.part_count += read.parts.len();
         self.slots.insert_item(context.service.partition, read);
         if uses_cut {
             self.await_cut(context, slot);
         } else {
             self.start_first_pass(context, slot);
         }
-        true
+        Ok(true)
     }
 
-    /// Adds `caller` to the read in `slot`, if that equals `execute` and awaits a cut that this server has not
-    /// closed yet (R30). The callers share one timeout, so theirs must be similar. Returns whether it did.
+    /// Returns whether the read in `slot` equals `execute` and awaits a cut that this server has not
+    /// closed yet (R30). The callers share one timeout, so theirs must be similar.
     #[inline]
-    fn try_join_read(
-        &mut self,
-        context: &mut Context,
-        slot: Slot,
-        caller: Caller,
-        execute: &Execute,
-        needs_cuts: bool,
-    ) -> bool {
-        let can_join = self.slots.get_item(context.service.partition, slot).is_some_and(|read| {
+    fn can_join_read(&self, context: &Context, slot: Slot, execute: &Execute) -> bool {
+        self.slots.get_item(context.service.partition, slot).is_some_and(|read| {
             read.plan.get_request() == execute.operations
                 && read.request.timeout_ms.abs_diff(execute.timeout_ms) <= execute.timeout_ms / 16
                 && read.callers.len() < MAX_SHARING_CALLER_COUNT
                 && (read.pass == Pass::AwaitingCut(context.messenger.turn.cuts.get_last_closed())
                     || is_mutated("shared-read-precedes-arrival")
                         && matches!(read.pass, Pass::AwaitingCut(_)))
-        });
-        if can_join {
-            context.record_mark(Mark::ReadJoinedEqualRead);
-            context.service.load.add_request(execute.operations.len());
-            self.slots[slot].callers.push(caller);
-            self.slots[slot].needs_cuts |= needs_cuts;
-        }
-        can_join
+        })
     }
 
     /// Handles the `answer` of `sender`, whose clock was `clock`.
@@ -411,7 +381,7 @@ impl Reads {
                 return self.repeat_read(context, slot);
             }
             ReadMessage::NeedsLocks => return Some(self.resort_to_locks(context, slot)),
-            ReadMessage::Request { .. } => {}
+            ReadMessage::Request { .. } | ReadMessage::Push | ReadMessage::Pushed => {}
         }
         None
     }
@@ -426,31 +396,19 @@ impl Reads {
         self.slots.get_item(job.partition, job.slot)?;
         let (read, cut) = (&mut self.slots[job.slot], context.messenger.turn.cut_status.certified);
         let is_check_due = read.check_time <= context.now;
-        match if is_check_due { read.check_progress(context) } else { Ok(()) } {
-            Ok(()) => {}
-            Err(Obstacle::SilentPartition(partition))
-                if read.request.consistency != Consistency::Strict =>
-            {
-                let message = format!(
-                    "partition {partition} did not answer, or an undecided transaction has locked its rows"
-                );
-                let error = Error::new(ErrorCode::Unavailable, message);
-                self.finish_read(context, job.slot, Err(error));
-                return None;
-            }
-            Err(_) => return Some(self.resort_to_locks(context, job.slot)),
-        }
-        if read.start_time + Duration::from_millis(read.request.timeout_ms.into()) <= context.now
-            && is_check_due
-        {
-            let message =
-                "timeout_ms passed while the read waited for earlier writes or for other servers";
-            self.finish_read(context, job.slot, Err(Error::new(ErrorCode::Timeout, message)));
+        if is_check_due && read.get_deadline() <= context.now {
+            let error = read.create_timeout_error(context);
+            self.finish_read(context, job.slot, Err(error));
             return None;
         }
+        if is_check_due {
+            read.check_progress(context);
+        }
         let Pass::AwaitingCut(floor) = read.pass else { return None };
-        // Without a demand, the reads of one row would take locks.
-        if is_check_due && read.needs_cuts && context.is_cluster_large() {
+        if is_check_due && floor >= cut.timestamp && !can_await_cut(context) {
+            return Some(self.resort_to_locks(context, job.slot));
+        }
+        if is_check_due && read.needs_cuts {
             self.record_demand(context.messenger.turn);
         }
         if floor < cut.timestamp {
@@ -484,8 +442,7 @@ impl Reads {
         if read.is_none_or(|read| read.attempt != answered.attempt) {
             return;
         }
-        let Read { callers, mut plan, trace, needs_cuts, .. } =
-            self.remove_read(context.service, slot);
+        let Read { callers, mut plan, trace, needs_cuts, .. } = self.remove_read(slot);
         self.spare_buffers.recycle_plan(&mut plan);
         if answered.was_busy && needs_cuts {
             self.record_demand(context.messenger.turn);
@@ -517,13 +474,13 @@ impl Reads {
     pub fn abandon_work(
         &mut self,
         messenger: &mut Messenger,
-        service: &mut PartitionService,
+        partition: PartitionId,
         departure: &Departure,
     ) {
-        for slot in self.slots.list_slots(service.partition) {
-            for caller in self.remove_read(service, slot).callers {
+        for slot in self.slots.list_slots(partition) {
+            for caller in self.remove_read(slot).callers {
                 let response = ImmediateResponse::Redirect(departure.route.clone());
-                messenger.send_response(service.partition, caller, response);
+                messenger.send_response(partition, caller, response);
             }
         }
     }
@@ -568,13 +525,8 @@ impl Reads {
         let read = &mut self.slots[slot];
         let is_strict = read.request.consistency == Consistency::Strict;
         read.repetition_count = read.repetition_count.saturating_add(1);
-        let has_starved = match read.tolerates_delays(context) {
-            true => {
-                read.repetition_count > MIN_REPETITION_COUNT
-                    && read.start_time + context.get_read_timeout() <= context.now
-            }
-            false => read.has_timed_out(context),
-        };
+        let has_starved = read.repetition_count > MIN_REPETITION_COUNT
+            && read.start_time + context.get_read_timeout() <= context.now;
         if has_starved || is_strict && !can_await_cut(context) {
             return Some(self.resort_to_locks(context, slot));
         }
@@ -614,8 +566,7 @@ impl Reads {
     }
 
     fn finish_read(&mut self, context: &mut Context, slot: Slot, result: Result<&[u8], Error>) {
-        let Read { callers, mut plan, trace, parts, timestamp, .. } =
-            self.remove_read(context.service, slot);
+        let Read { callers, mut plan, trace, parts, timestamp, .. } = self.remove_read(slot);
         self.spare_buffers.recycle_plan(&mut plan);
         pace_callers(context, &callers, result.as_ref().map_or(0, |results| results.len()));
         let (turn, counters) = (&mut *context.messenger.turn, &mut context.statistics.counters);
@@ -645,37 +596,42 @@ impl Reads {
     #[cold]
     fn resort_to_locks(&mut self, context: &mut Context, slot: Slot) -> LockingRead {
         context.record_mark(Mark::ReadResortedToLocks);
-        let Read { callers, mut request, plan, start_time, .. } =
-            self.remove_read(context.service, slot);
+        let Read { callers, mut request, plan, start_time, .. } = self.remove_read(slot);
         let elapsed_ms = (context.now - start_time).as_millis().try_into().unwrap_or(u32::MAX);
         request.timeout_ms = request.timeout_ms.saturating_sub(elapsed_ms);
         context.statistics.counters.locking_read_count += callers.len() as u64;
         LockingRead { callers, request, plan }
     }
 
-    fn remove_read(&mut self, service: &mut PartitionService, slot: Slot) -> Read {
+    fn remove_read(&mut self, slot: Slot) -> Read {
         let mut read = self.slots.take_item(slot);
         self.result_buffers.recycle_buffer(std::mem::take(&mut read.results));
-        self.part_count -= read.parts.len();
-        for _ in &read.callers {
-            service.load.remove_request(read.plan.get_request_length());
-        }
+        let byte_count = compute_read_bytes(read.parts.len(), read.plan.get_request_length());
+        self.budget.release_bytes(byte_count + read.callers.len() * CALLER_BYTES);
         read
     }
 }
 
 impl Read {
-    /// Returns whether the read goes on without locks while it is merely slow.
-    fn tolerates_delays(&self, context: &Context) -> bool {
-        self.request.consistency != Consistency::Strict || context.tolerates_slow_reads()
+    fn get_deadline(&self) -> Timestamp {
+        self.start_time + Duration::from_millis(self.request.timeout_ms.into())
     }
 
-    /// Returns whether a read that tolerates no delays must take locks. Its timeout may have grown since its
-    /// start, because the period of cuts is known only once they run.
-    fn has_timed_out(&self, context: &Context) -> bool {
-        let max_timeout = Duration::from_millis(self.request.timeout_ms.into()) / 2;
-        self.check_time <= context.now
-            && self.start_time + context.get_read_timeout().min(max_timeout) <= context.now
+    #[cold]
+    fn create_timeout_error(&self, context: &Context) -> Error {
+        let unresponsive = &context.policies.unresponsive_partitions;
+        let mut awaited = self.parts.iter().filter(|part| part.pending.is_some());
+        let Some(part) = awaited.find(|part| unresponsive.contains_key(&part.share.partition))
+        else {
+            let message =
+                "timeout_ms passed while the read waited for earlier writes or for other servers";
+            return Error::new(ErrorCode::Timeout, message);
+        };
+        let message = format!(
+            "partition {} did not answer, or an undecided transaction has locked its rows",
+            part.share.partition
+        );
+        Error::new(ErrorCode::Unavailable, message)
     }
 
     #[inline]
@@ -685,34 +641,24 @@ impl Read {
 
     /// Resends the requests that may be lost, and schedules the next check.
     #[cold]
-    fn check_progress(&mut self, context: &mut Context) -> Result<(), Obstacle> {
-        if !self.tolerates_delays(context) {
-            return if self.has_timed_out(context) { Err(Obstacle::Timeout) } else { Ok(()) };
-        }
+    fn check_progress(&mut self, context: &mut Context) {
         let (now, timeouts) = (context.now, &context.policies.timeouts);
-        self.check_time = now + timeouts.get_retry_interval();
-        if let Pass::AwaitingCut(floor) = self.pass {
-            let is_certified = floor < context.messenger.turn.cut_status.certified.timestamp;
-            return (is_certified || can_await_cut(context)).then_some(()).ok_or(Obstacle::Timeout);
+        self.check_time = self.get_deadline().min(now + timeouts.get_retry_interval());
+        // The parts may still hold the requests of a failed pass.
+        if matches!(self.pass, Pass::AwaitingCut(_)) {
+            return;
         }
         let (silence_timeout, max_result_bytes) =
             (timeouts.get_vote_timeout(), self.get_max_part_bytes());
         for Part { share, pending, .. } in &mut self.parts {
             let Some(pending) = pending else { continue };
-            if pending.start_time + context.get_share_timeout() <= now {
-                // Locking reads then prepare that partition first, and later reads wait less for it.
+            if pending.start_time + ISOLATION_DELAY <= now {
+                // Later reads of that partition then leave room for others, and writes prepare it first.
                 let outage_starts = &mut context.policies.unresponsive_partitions;
                 let outage_start = outage_starts.entry(share.partition).or_insert(now);
                 *outage_start = pending.start_time.min(*outage_start);
             }
-            let outage_start = context.policies.unresponsive_partitions.get(&share.partition);
             let is_silent = pending.send_time + silence_timeout <= now;
-            // The few homes of a small cluster would otherwise fill their queues during that time.
-            if outage_start.is_some_and(|&time| time + ISOLATION_DELAY <= now)
-                || is_silent && !context.is_cluster_large() && check_queue(context, true).is_err()
-            {
-                return Err(Obstacle::SilentPartition(share.partition));
-            }
             if is_silent {
                 let (partition, server) = (share.partition, pending.server);
                 context.messenger.report_timeout(Address {
@@ -730,7 +676,6 @@ impl Read {
                 context.send_message(address, ImmediateMessage::Read(request));
             }
         }
-        Ok(())
     }
 
     /// Makes the answers to earlier passes obsolete.

@@ -285,6 +285,7 @@ impl Task {
         if self.waiter.is_none() && holds_nothing && !is_stalled {
             self.waiter = context.locks.enqueue_passive_read(&execution, requester, job);
             if self.waiter.is_some() {
+                self.is_blocked = true;
                 return Progress::Running;
             }
         }

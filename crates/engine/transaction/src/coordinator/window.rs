@@ -28,8 +28,6 @@ use crate::slots::Slot;
 
 /// The outstanding `Prepare`s below which no task is deferred.
 const MIN_LIMIT: usize = 512;
-/// The same for the parts of reads without locks, which need no log record and no second phase.
-const MIN_READ_PART_LIMIT: usize = 4 * MIN_LIMIT;
 /// On a saturated worker, the window is the controller's limit divided by this. That limit suits whole requests.
 /// A `Prepare` holds locks, and one that waits for as long causes inquiries and wounds.
 const SATURATED_LIMIT_DIVISOR: usize = 4;
@@ -45,8 +43,6 @@ pub(super) struct PrepareWindow {
     pub prepare_count: usize,
     /// The `prepare_count` from which those tasks are deferred.
     limit: usize,
-    /// Whether the worker has no CPU time to spare.
-    is_saturated: bool,
     /// The yes votes since the limit was last adapted, less the messages that waiting has caused.
     vote_surplus: isize,
     /// When each contended partition stops counting as such.
@@ -80,9 +76,8 @@ impl PrepareWindow {
         } else {
             self.limit / 2
         };
-        self.is_saturated = pressure.compute_idle_share() == 0.0;
         // Additions and reads share their locks in groups, so with time to spare more of them commit faster.
-        self.limit = if self.is_saturated {
+        self.limit = if pressure.compute_idle_share() == 0.0 {
             limit.min(
                 self.controller.compute_limit(0.0, pressure.network_delay)
                     / SATURATED_LIMIT_DIVISOR,
@@ -90,11 +85,6 @@ impl PrepareWindow {
         } else {
             limit
         };
-    }
-
-    /// Returns whether the worker has no CPU time to spare, or a partition is contended.
-    pub fn is_under_pressure(&self, now: Timestamp) -> bool {
-        self.is_saturated || self.contention_deadlines.values().any(|&deadline| deadline > now)
     }
 
     /// Returns whether one of the participants of `votes` is a contended partition.
@@ -127,13 +117,6 @@ impl PrepareWindow {
             self.deferred_jobs.insert_job(job, context.now, execute.id.is_some());
             Ok(true)
         }
-    }
-
-    /// Returns whether the worker may add a read without locks to those with `part_count` parts. More
-    /// would time out in the queues and repeat their work.
-    #[inline]
-    pub fn has_read_capacity(&self, part_count: usize) -> bool {
-        !self.is_saturated || part_count < self.limit.max(MIN_READ_PART_LIMIT)
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 mod direct;
 mod feed_lock;
 mod intent;
+mod push;
 mod reads;
 mod staged_writes;
 mod table;
@@ -27,7 +28,7 @@ pub(crate) use self::direct::validate_prepare;
 pub(crate) use self::feed_lock::{compute_report_limit, test_feed_lock};
 use self::intent::{InstalledIntent, log_intent};
 pub use self::reads::FollowerCopy;
-pub(crate) use self::reads::{AnsweredRead, ReadShares};
+pub(crate) use self::reads::{AnsweredRead, ReadShares, try_read_resolved_rows};
 pub(crate) use self::staged_writes::StagedWrites;
 pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
@@ -184,6 +185,7 @@ impl Participant {
             }
             (JobKind::WoundIntent, Stage::Installed(intent)) => intent.send_wound(context, header),
             (JobKind::CheckIntent, Stage::Installed(intent)) => {
+                intent.send_push(context, header);
                 intent.check_timeout(context, header)
             }
             (JobKind::CheckIntent, Stage::Queued(queued)) => {

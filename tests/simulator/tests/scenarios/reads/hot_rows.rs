@@ -292,26 +292,6 @@ fn reads_take_no_locks_while_the_notices_of_many_servers_queue() {
 }
 
 #[test]
-fn reads_of_one_row_start_no_cuts_among_many_servers_whose_packets_queue() {
-    let mut simulation = create_large_congested_cluster(to_millis(8));
-    let notice_count = intercept(&mut simulation, Verdict::Deliver, is_cut_notice);
-    let partitions = [HOME, PARTICIPANT];
-    let mut tickets = Vec::new();
-    for amount in 1..200 {
-        let mut transfer = Transaction::new();
-        for partition in partitions {
-            transfer.update((TABLE, &simulation.find_key(partition))).add(FIELD, amount);
-            let read = create_read(&simulation, &[partition]);
-            tickets.push(start_read(&mut simulation, 0, &read, Consistency::Strict));
-        }
-        tickets.push(simulation.start_transaction(1, &transfer));
-        simulation.run_for(to_millis(1));
-    }
-    tickets.into_iter().for_each(|ticket| drop(simulation.wait_for_transaction(ticket).unwrap()));
-    assert_eq!(notice_count.get(), 0);
-}
-
-#[test]
 fn scans_find_a_moving_row_exactly_once() {
     for (seed, consistency) in [(5, Consistency::Strict), (6, Consistency::Snapshot)] {
         let mut simulation = create_accounts(create_skewed_options(seed));

@@ -114,11 +114,66 @@ fn follower_omits_the_additions_that_have_passed_a_pending_one() {
         simulation.clear_filter();
         for ticket in tickets {
             let commit = simulation.wait_for_transaction(ticket).unwrap();
-            assert_eq!(decode_balances(&read, &commit), [201], "round {round}");
+            assert_eq!(decode_balances(&read, &commit), [201 * round], "round {round}");
         }
         simulation.run_for(to_millis(1000));
     }
     assert_eq!(read_stale_balances(&mut simulation, &[HOME, PARTICIPANT]), [4, 402]);
+}
+
+/// Leaves an addition of 1 to the account of [`PARTICIPANT`] pending. Returns an addition of 100 to that account.
+fn stall_addition(simulation: &mut Simulation) -> Transaction {
+    intercept(simulation, Verdict::Drop, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    });
+    simulation.execute(1, &create_deposit(simulation, &[HOME, HOME, PARTICIPANT])).unwrap();
+    let mut addition = Transaction::new();
+    addition.update((TABLE, &simulation.find_key(PARTICIPANT))).add(FIELD, 100);
+    addition
+}
+
+#[test]
+fn primary_answers_a_stale_read_of_a_busy_row_without_waiting() {
+    let mut simulation = create_connected_cluster(5);
+    let addition = stall_addition(&mut simulation);
+    simulation.execute(2, &addition).unwrap();
+    simulation.run_for(to_millis(30));
+    // Neither follower has watched the row, so each redirects its first read.
+    for _ in 0..2 {
+        let start = simulation.get_time();
+        assert_eq!(read_stale_balances(&mut simulation, &[PARTICIPANT]), [0]);
+        assert!(simulation.get_time() - start < to_millis(5), "the read has waited");
+    }
+}
+
+#[test]
+fn followers_serve_a_busy_row_while_any_number_of_additions_pass_a_pending_one() {
+    let mut simulation = create_connected_cluster(6);
+    // A first pending addition makes both followers watch the row.
+    let addition = stall_addition(&mut simulation);
+    for _ in 0..4 {
+        simulation.execute(2, &addition).unwrap();
+        simulation.run_for(to_millis(5));
+        read_stale_balances(&mut simulation, &[PARTICIPANT]);
+    }
+    simulation.clear_filter();
+    simulation.run_for(to_millis(500));
+    stall_addition(&mut simulation);
+    let primary = Node::Server(simulation.find_primary(PARTICIPANT).unwrap());
+    // The intent stays pending, and only followers can answer.
+    intercept(&mut simulation, Verdict::Drop, move |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+            || (message.source, message.destination) == (Node::Client(3), primary)
+                && is_execute_request(message)
+    });
+    for _ in 0..100 {
+        let tickets = [(); 200].map(|()| simulation.start_transaction(2, &addition));
+        tickets
+            .into_iter()
+            .for_each(|ticket| drop(simulation.wait_for_transaction(ticket).unwrap()));
+        simulation.run_for(to_millis(5));
+        assert_eq!(read_stale_balances(&mut simulation, &[PARTICIPANT]), [401]);
+    }
 }
 
 #[test]

@@ -245,9 +245,7 @@ fn is_addition_timely_beside_late_read(has_lock_waiter: bool) -> bool {
     simulation.has_reply(ticket)
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the addition waited behind the read")]
 fn late_strict_read_among_three_servers_delays_no_addition_beside_lock_contention() {
     assert!(is_addition_timely_beside_late_read(false), "the addition is late without contention");
     assert!(is_addition_timely_beside_late_read(true), "the addition waited behind the read");

@@ -5,13 +5,12 @@ use std::collections::BTreeMap;
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, decode_row, to_versioned_row};
 use stampede_partition::history::{HistoryView, RowAt};
-use stampede_protocol::commit::ReadMessage;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::limits::MAX_SCAN_ROW_COUNT;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{ScanRef, iterate_operations};
-use stampede_protocol::result::{write_failure_result, write_get_result, write_scan_result};
+use stampede_protocol::result::{write_get_result, write_scan_result};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::{Operation, OperationKind, VersionedRow};
 use stampede_store::Store;
@@ -26,12 +25,18 @@ pub(super) struct Reading {
     pub has_later_changes: bool,
     /// The first false condition.
     pub failure: Option<Error>,
+    /// Whether its operation is ordered, so that a home must compare it with those of other partitions (R44).
+    pub is_failure_ordered: bool,
 }
 
 /// Why operations could not be evaluated.
 pub(super) enum Obstacle {
     /// A row has outlived its lifetime, but its deletion does not precede the timestamp.
     OverdueRow,
+    /// The same for a row in the range of a scan.
+    OverdueRange,
+    /// The row history starts above the timestamp.
+    ShortHistory,
     /// The rows exceed the budget.
     LargeRows,
 }
@@ -44,8 +49,7 @@ pub(super) struct Evaluator<'a> {
     reading: Reading,
 }
 
-/// Runs `operations`, which have one of `accesses` each, at `timestamp`, and overwrites `results`. An error
-/// is the answer to the home.
+/// Runs `operations`, which have one of `accesses` each, at `timestamp`, and overwrites `results`.
 pub(super) fn read_rows(
     context: &mut Context,
     operations: &[u8],
@@ -53,8 +57,8 @@ pub(super) fn read_rows(
     timestamp: CommitTimestamp,
     max_bytes: u32,
     results: &mut Vec<u8>,
-) -> Result<Reading, ReadMessage<'static>> {
-    let history = context.open_history(timestamp).or(Err(ReadMessage::Outdated))?;
+) -> Result<Reading, Obstacle> {
+    let history = context.open_history(timestamp).or(Err(Obstacle::ShortHistory))?;
     let rows = context.primary.get_state().get_store(Space::Rows);
     let evaluator = Evaluator::new(history, rows, context.get_clock_ms(), max_bytes as usize);
     let rows_at = accesses.iter().map(|access| match access.range {
@@ -65,9 +69,10 @@ pub(super) fn read_rows(
         Ok(reading) => Ok(reading),
         Err((Obstacle::OverdueRow, access)) if access.range.is_none() => {
             delete_row_if_overdue(context, access.key);
-            Err(ReadMessage::Outdated)
+            Err(Obstacle::OverdueRow)
         }
-        Err(_) => Err(ReadMessage::NeedsLocks),
+        Err((Obstacle::OverdueRow, _)) => Err(Obstacle::OverdueRange),
+        Err((obstacle, _)) => Err(obstacle),
     }
 }
 
@@ -94,13 +99,8 @@ impl<'a> Evaluator<'a> {
                 None => self.read_row(&operation, access, row_at, results),
             };
             if let Err(error) = result.map_err(|obstacle| (obstacle, access))? {
-                let error = error.with_operation_index(index);
-                if operation.is_ordered() {
-                    // The home compares it with the results of the other partitions (R44).
-                    write_failure_result(results, &error);
-                } else {
-                    self.reading.failure = Some(error);
-                }
+                self.reading.failure = Some(error.with_operation_index(index));
+                self.reading.is_failure_ordered = operation.is_ordered();
                 break;
             }
         }

@@ -1,15 +1,17 @@
-//! A stale read of one partition, which a follower answers at once from its committed state (R40).
+//! A stale read of one partition, which a follower answers at once from its committed state (R40, R83).
 
-use smallvec::SmallVec;
+use std::time::Duration;
+
+use smallvec::{SmallVec, smallvec};
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, MAX_SMALL_WORK_BYTES};
 use stampede_partition::history::{HistoryView, RowAt, add_to_field, decode_stored_row};
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::validate_operations_with;
-use stampede_protocol::time::CommitTimestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{Execute, StoredRow, TransactionResponse};
-use stampede_state::{Intent, PartitionState, Term};
+use stampede_state::{Intent, PartitionState, ResolvedRow, Term, WatchedRow};
 use stampede_store::Key;
 
 use super::evaluation::Evaluator;
@@ -20,6 +22,10 @@ use crate::{Caller, Engine, Messenger, is_awaiting_restore};
 
 /// Bounds the comparisons of pending writes with the rows of one read.
 const MAX_COMPARISON_COUNT: usize = 8192;
+/// A busy row is evaluated at most once in this time.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(10);
+/// For how long a result that a newer one should have replaced is still served. The primary then answers instead.
+const MAX_RESULT_AGE: Duration = Duration::from_secs(1);
 
 /// A replica that is no primary, and so has applied only committed entries.
 pub struct FollowerCopy<'a> {
@@ -66,14 +72,7 @@ impl Engine {
             return None;
         }
         let accesses = list_accesses(state, operations);
-        let pending = find_pending_write(state, &accesses)?;
-        let mut rows_at = SmallVec::<[_; 4]>::new();
-        for access in &accesses {
-            rows_at.push(match pending {
-                Some(pending) => read_past_row(state, access, pending, accesses.len() == 1)?,
-                None => RowAt::Current,
-            });
-        }
+        let rows_at = read_resolved_rows(state, &accesses, messenger.turn.now)?;
         let (rows, results) = (state.get_store(Space::Rows), &mut self.participant.reads.results);
         let evaluator = Evaluator::new(
             HistoryView::from_rows(rows),
@@ -103,6 +102,26 @@ impl Engine {
         );
         Some(())
     }
+}
+
+/// Returns the rows of `accesses` at the lowest vote of their pending writes, if the follower knows them.
+fn read_resolved_rows(
+    state: &PartitionState,
+    accesses: &[Access],
+    now: Timestamp,
+) -> Option<SmallVec<[RowAt; 4]>> {
+    if let [Access { key, range: None, .. }] = accesses
+        && let Some(row) = state.get_watched_rows().borrow_mut().find_resolved_row(*key)
+        && now < row.check_time + RENEWAL_INTERVAL
+    {
+        return Some(smallvec![RowAt::Past(row.value.clone())]);
+    }
+    let pending = find_pending_write(state, accesses)?;
+    let read_row = |access| match pending {
+        Some(pending) => read_past_row(state, access, pending, accesses.len() == 1, now),
+        None => Some(RowAt::Current),
+    };
+    accesses.iter().map(read_row).collect()
 }
 
 /// Returns `None` if the partition has too many pending writes to search.
@@ -136,6 +155,7 @@ fn read_past_row(
     access: &Access,
     pending: PendingWrite,
     is_only_access: bool,
+    now: Timestamp,
 ) -> Option<RowAt> {
     access.range.is_none().then_some(())?;
     let Some(record) = state.get_store(Space::Rows).get_with_hash(access.key, access.hash) else {
@@ -152,18 +172,43 @@ fn read_past_row(
         record.version,
         stored.version.unwrap_or(record.version),
     );
-    (watched.base_index < pending.index).then_some(())?;
-    let excluded = watched.additions.iter().filter(|addition| addition.timestamp > pending.vote);
+    let vote = pending.vote;
+    match &mut watched.resolved {
+        Some(row) if row.vote == vote => {
+            row.check_time = now;
+            Some(RowAt::Past(row.value.clone()))
+        }
+        _ if watched.base_index < pending.index => {
+            let value = undo_additions(watched, stored, vote);
+            // Another row's vote may be lower, and this row would then seem to go back in time.
+            if is_only_access {
+                watched.resolved =
+                    Some(ResolvedRow { vote, check_time: now, value: value.clone() });
+            }
+            Some(RowAt::Past(value))
+        }
+        // It is the row at an earlier vote, which other rows of the read would not match.
+        Some(row) if is_only_access && now < row.check_time + MAX_RESULT_AGE => {
+            Some(RowAt::Past(row.value.clone()))
+        }
+        _ => None,
+    }
+}
+
+/// Returns the encoded row `stored` without the additions of `watched` that are above `vote`.
+fn undo_additions(watched: &WatchedRow, stored: StoredRow, vote: CommitTimestamp) -> Vec<u8> {
+    let excluded = watched.additions.iter().filter(|addition| addition.timestamp > vote);
     // After its first `n` changes in timestamp order, a row has the version of its `n`-th applied one (R26).
     let last_included = watched.additions.iter().nth_back(excluded.clone().count());
     let version = Some(last_included.map_or(watched.base_version, |addition| addition.index));
-    let mut value = Vec::with_capacity(record.value.len() + size_of::<LogIndex>());
-    StoredRow { version, ..stored }.encode(&mut value);
+    let stored = StoredRow { version, ..stored };
+    let mut value = Vec::with_capacity(stored.get_encoded_length());
+    stored.encode(&mut value);
     let row_offset = value.len() - stored.row.len();
     for term in
         excluded.flat_map(|addition| Term::iterate(&addition.terms)).filter(|term| term.delta != 0)
     {
         add_to_field(&mut value, row_offset, term.field, term.delta.wrapping_neg());
     }
-    Some(RowAt::Past(value))
+    value
 }

@@ -4,79 +4,56 @@
 mod deciders;
 mod evaluation;
 mod follower;
+mod stale;
 
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
-use stampede_base::{CutStatus, MAX_SMALL_CLUSTER_SIZE};
+use stampede_base::CutStatus;
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Access, KeyRange, Mode};
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_operations;
-use stampede_protocol::result::is_failure_result;
+use stampede_protocol::result::{is_failure_result, write_failure_result};
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
 use self::deciders::Deciders;
-use self::evaluation::read_rows;
+use self::evaluation::{Obstacle, Reading, read_rows};
 pub use self::follower::FollowerCopy;
+pub(crate) use self::stale::try_read_resolved_rows;
 use crate::PartitionService;
-use crate::admission::{check_congestion, check_queue};
+use crate::admission::check_congestion;
 use crate::bulk_requests::check_restored;
 use crate::caller::Caller;
 use crate::concurrency::{LockManager, Requester, Verdict, WaiterId};
 use crate::context::Context;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage};
+use crate::read_budget::{ReadBudget, compute_read_bytes};
 use crate::retry::{ISOLATION_DELAY, MAX_ADAPTIVE_INTERVAL};
 use crate::slots::{Slot, Slots};
 
 /// The timeout of a read, as a multiple of the time in which two busy servers exchange messages. The read waits
 /// for a cut, for the commits below it, and for its own round.
 const EXCHANGES_PER_READ_TIMEOUT: u32 = 20;
-/// The timeout also spans this many cuts, because one late notice among all pairs of servers fails a cut.
-const CUTS_PER_READ_TIMEOUT: u32 = 8;
-/// The same in a large cluster. A change of primary fails a cut too, and some server is often moving its own.
-const LARGE_CLUSTER_CUTS_PER_READ_TIMEOUT: u32 = 32;
+/// The timeout also spans this many cuts, because one late notice or one change of primary fails a cut.
+const CUTS_PER_READ_TIMEOUT: u32 = 32;
 
 impl Context<'_> {
-    /// Returns whether there are so many servers that the slowest one delays most cuts by far more than a commit,
-    /// and that no worker has enough of the load for its window of `Prepare`s to limit the reads that take locks.
-    #[inline]
-    pub fn is_cluster_large(&self) -> bool {
-        self.messenger.view.routing.servers.len() > MAX_SMALL_CLUSTER_SIZE
-    }
-
-    /// Returns whether a strict read may outlast the read timeout without taking locks.
-    #[inline]
-    pub fn tolerates_slow_reads(&self) -> bool {
-        self.is_cluster_large() || !(self.has_backlog() || self.policies.is_under_pressure)
-    }
-
     /// Returns for how long cuts, or the passes of one read, may fail before reads take locks.
     #[inline]
     pub fn get_read_timeout(&self) -> Duration {
         let CutStatus { notice_delay, period, .. } = self.messenger.turn.cut_status;
-        let cut_count = if self.is_cluster_large() {
-            LARGE_CLUSTER_CUTS_PER_READ_TIMEOUT
-        } else {
-            CUTS_PER_READ_TIMEOUT
-        };
         self.policies
             .timeouts
             .get_retry_interval()
             .max((EXCHANGES_PER_READ_TIMEOUT * notice_delay).min(MAX_ADAPTIVE_INTERVAL))
-            .max(cut_count * period)
-    }
-
-    /// Returns for how long a read waits for one share before its partition counts as unresponsive.
-    #[inline]
-    pub fn get_share_timeout(&self) -> Duration {
-        self.get_read_timeout().max(ISOLATION_DELAY)
+            .max(CUTS_PER_READ_TIMEOUT * period)
     }
 }
 
@@ -116,6 +93,7 @@ pub(crate) struct ReadShares {
     waiting: Slots<WaitingShare>,
     /// Those of `waiting`. A home resends a request whose answer is late.
     waiting_ids: FxHashSet<ShareId>,
+    budget: ReadBudget,
     pub deciders: Deciders,
     /// The engine passes it to the home after each job.
     pub answered: Option<AnsweredRead>,
@@ -154,11 +132,9 @@ impl ReadShares {
     /// Continues the share in `job.slot`, or drops it if it is overdue.
     pub fn run_job(&mut self, context: &mut Context, job: Job) {
         if self.waiting.get_item(job.partition, job.slot).is_some() {
-            let share = self.remove_share(context.locks, context.service, job.slot);
+            let share = self.remove_share(context.locks, job.partition, job.slot);
             if context.now < share.deadline {
                 self.run_share(context, share.request, &share.operations, Some(share.deadline));
-            } else if matches!(share.request.step, ReadStep::ReadCut(_)) {
-                send_answer(context, share.request.home, ReadMessage::NeedsLocks);
             }
         }
     }
@@ -181,7 +157,7 @@ impl ReadShares {
         mut notify: impl FnMut(&PartitionService, Address),
     ) {
         for slot in self.waiting.list_slots(service.partition) {
-            let share = self.remove_share(locks, service, slot);
+            let share = self.remove_share(locks, service.partition, slot);
             notify(service, share.request.home);
         }
     }
@@ -251,6 +227,10 @@ impl ReadShares {
                 Ok(reading) if reading.has_later_changes && is_unchanged_required => {
                     ReadMessage::Outdated
                 }
+                Ok(Reading { failure: Some(error), is_failure_ordered: true, .. }) => {
+                    write_failure_result(results, &error);
+                    ReadMessage::Results { was_busy: false, results }
+                }
                 Ok(reading) => reading.failure.map_or_else(
                     || {
                         let was_busy = reading.has_later_changes || deadline.is_some();
@@ -258,7 +238,8 @@ impl ReadShares {
                     },
                     ReadMessage::Failed,
                 ),
-                Err(answer) => answer,
+                Err(Obstacle::ShortHistory | Obstacle::OverdueRow) => ReadMessage::Outdated,
+                Err(Obstacle::OverdueRange | Obstacle::LargeRows) => ReadMessage::NeedsLocks,
             }
         };
         match (caller, answer) {
@@ -288,19 +269,14 @@ impl ReadShares {
         let reader = Requester { partition, ..Requester::default() };
         let is_stalled = (accesses.iter())
             .any(|access| context.locks.test_holders(access, &reader) == Verdict::Stalled);
-        if let Err(error) = check_queue(context, is_stalled) {
+        let byte_count = compute_read_bytes(1, operations.len());
+        if let Err(error) = self.budget.charge_bytes(context, byte_count, is_stalled) {
             return send_answer(context, request.home, ReadMessage::Failed(error));
         }
         self.waiting_ids.insert((partition, request.home.partition, request.home.attempt));
         let job = Job { partition, slot, kind: JobKind::ResumeShare };
         let waiter = Some(context.locks.await_resolutions(accesses, request.timestamp, job));
-        // The results of a read that has since taken locks would only add to the load.
-        let timeout = match request.step {
-            ReadStep::ReadCut(_) if !context.tolerates_slow_reads() => context.get_read_timeout(),
-            _ => context.get_share_timeout(),
-        };
-        let deadline = deadline.unwrap_or(context.now + timeout);
-        context.service.load.add_request(operations.len());
+        let deadline = deadline.unwrap_or(context.now + ISOLATION_DELAY);
         let share = WaitingShare {
             request,
             operations: SmallVec::from_slice(operations),
@@ -313,14 +289,14 @@ impl ReadShares {
     fn remove_share(
         &mut self,
         locks: &mut LockManager,
-        service: &mut PartitionService,
+        partition: PartitionId,
         slot: Slot,
     ) -> WaitingShare {
         let mut share = self.waiting.take_item(slot);
         let home = share.request.home;
-        self.waiting_ids.remove(&(service.partition, home.partition, home.attempt));
+        self.waiting_ids.remove(&(partition, home.partition, home.attempt));
         locks.remove_waiter(&mut share.waiter);
-        service.load.remove_request(share.operations.len());
+        self.budget.release_bytes(compute_read_bytes(1, share.operations.len()));
         share
     }
 }
