@@ -1,6 +1,9 @@
 //! Consumers with outdated cursors, large changes, damaged output files and unavailable partitions.
 
 use std::fs::File;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
 use serde_json::Value;
@@ -75,6 +78,37 @@ async fn changes_that_stay_in_a_closed_pipe_are_not_acknowledged() {
     reader.stdout.take().unwrap().read_u8().await.unwrap();
     assert!(!reader.wait().await.unwrap().success());
     assert_eq!(drain_feed(&client, "counts", Segment::ALL).await.len(), 1);
+}
+
+#[tokio::test]
+async fn socket_output_acknowledges_only_the_changes_that_were_read() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    client.create_feed(define_feed("counts", "counters", 1 << 20)).await.unwrap();
+    client.execute(&create_increment("key")).await.unwrap();
+    let spawn_reader = |output: OwnedFd| {
+        Command::new(env!("CARGO_BIN_EXE_stampede"))
+            .args(["feed", "read", "counts", "--cluster", &cluster.get_addresses()[0]])
+            .stdout(output)
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap()
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let reader = spawn_reader(TcpStream::connect(listener.local_addr().unwrap()).unwrap().into());
+    let message = String::from_utf8(reader.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(message.contains("cannot confirm"), "{message}");
+
+    for (byte_count, is_acknowledged) in [(1, false), (u64::MAX, true)] {
+        let (input, output) = UnixStream::pair().unwrap();
+        let (mut reader, mut text) = (spawn_reader(output.into()), String::new());
+        input.set_nonblocking(true).unwrap();
+        let input = tokio::net::UnixStream::from_std(input).unwrap();
+        input.take(byte_count).read_to_string(&mut text).await.unwrap();
+        assert!(text.starts_with('{'), "byte_count={byte_count}: {text}");
+        assert_eq!(reader.wait().await.unwrap().success(), is_acknowledged);
+    }
+    assert_eq!(drain_feed(&client, "counts", Segment::ALL).await, []);
 }
 
 #[tokio::test]

@@ -1,24 +1,18 @@
 //! `stampede feed`.
 
-use std::fs::File;
+mod output;
+
 use std::io::{self, Write};
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, FileTypeExt};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::io::{ioctl_fionread, retry_on_intr};
 use stampede_client::{FeedDefinition, FeedStatus, Segment};
 use stampede_json::JsonChange;
 
+use self::output::FeedOutput;
 use crate::cluster_arguments::ClusterArguments;
 use crate::output::{print_json, print_line};
-
-/// How often `feed read` tests whether a pipe is empty, for which there is no event.
-const PIPE_POLL_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 
 /// The subcommands of `feed`.
 #[derive(Subcommand)]
@@ -36,7 +30,7 @@ pub enum Action {
         #[command(flatten)]
         cluster: ClusterArguments,
     },
-    /// Prints the changes as JSON Lines, and acknowledges them once they are in the file, or read from the pipe.
+    /// Prints the changes as JSON Lines, and acknowledges them once they are in the file, or read from the pipe or Unix socket.
     Read(ReadArguments),
     /// Makes a feed readable again after a restore or a lossy recovery.
     ///
@@ -131,9 +125,8 @@ pub async fn run(action: Action) -> anyhow::Result<()> {
 
 async fn read_feed(arguments: ReadArguments) -> anyhow::Result<()> {
     let segment = arguments.segment.build_segment()?;
+    let mut output = FeedOutput::open()?;
     let mut consumer = arguments.cluster.connect().await?.open_feed(&arguments.name, segment);
-    let mut output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
-    let (file_type, mut own_length) = (output.metadata()?.file_type(), 0);
     loop {
         let page = consumer.read_page().await?;
         ensure!(
@@ -160,60 +153,8 @@ async fn read_feed(arguments: ReadArguments) -> anyhow::Result<()> {
             lines.push(b'\n');
         }
         // The next read acknowledges the lines.
-        (if file_type.is_file() {
-            append_lines(&mut output, &lines, &mut own_length)
-        } else if file_type.is_fifo() {
-            pipe_lines(&mut output, &lines)
-        } else {
-            output.write_all(&lines)
-        })
-        .context("cannot write to standard output")?;
+        output.deliver_lines(&lines).context("cannot write to standard output")?;
     }
-}
-
-/// Writes `lines` to the pipe that is standard output, and waits until its reader has taken them.
-fn pipe_lines(output: &mut File, lines: &[u8]) -> io::Result<()> {
-    output.write_all(lines)?;
-    let mut is_closed = false;
-    while !lines.is_empty() && ioctl_fionread(&*output)? > 0 {
-        if is_closed {
-            return Err(io::Error::other(
-                "its reader has left changes unread, which stay in the feed",
-            ));
-        }
-        // Without requested events, only the loss of the last reader ends the wait early.
-        let descriptors = &mut [PollFd::new(&*output, PollFlags::empty())];
-        is_closed = retry_on_intr(|| poll(descriptors, Some(&PIPE_POLL_INTERVAL)))? > 0;
-    }
-    Ok(())
-}
-
-/// Writes and syncs `lines` to the regular file that is standard output. It first ends a line that a
-/// failed write has left incomplete. Truncating that could delete what another program has written.
-/// `own_length` is the length of the file after the previous call.
-fn append_lines(output: &mut File, lines: &[u8], own_length: &mut u64) -> io::Result<()> {
-    if lines.is_empty() {
-        return Ok(());
-    }
-    // The consumers of other segments may append to the same file.
-    fcntl_lock(&*output, FlockOperation::LockExclusive)?;
-    // Standard output is write-only. Closing this descriptor releases the lock, so it outlives the write.
-    let reader = File::open("/proc/self/fd/1");
-    if let Some(last_offset) = output.metadata()?.len().checked_sub(1) {
-        let mut last_byte = [0];
-        let is_complete = match &reader {
-            Ok(reader) => reader.read_at(&mut last_byte, last_offset)? == 0 || last_byte == *b"\n",
-            // Without permission to read, only this process's own write is known to be complete.
-            Err(_) => *own_length == last_offset + 1,
-        };
-        if !is_complete {
-            output.write_all(b"\n")?;
-        }
-    }
-    output.write_all(lines)?;
-    *own_length = output.metadata()?.len();
-    fcntl_lock(&*output, FlockOperation::Unlock)?;
-    output.sync_data()
 }
 
 fn print_status(
