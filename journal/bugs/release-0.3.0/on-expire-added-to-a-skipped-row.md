@@ -1,5 +1,7 @@
 # An `on_expire` added to a row that a scan had reported as absent
 
+Status: superseded by [a row exists until the log deletes it](../../decisions/no-skipped-overdue-rows.md).
+
 **Found by** a model tester of the core. After a mass expiry, one transaction found a hold, but not the expired row that the hold updates. Once the hold had expired, that row was still absent.
 
 **Cause.** A scan [skips overdue rows](../budgets/simultaneous-expiry.md) without deleting them, and a table scan omits them. Every request deletes an overdue row before it uses it, but an `on_expire`

@@ -2,7 +2,6 @@
 
 use serde::de::DeserializeOwned;
 use stampede_base::output_budget::{settle_result, try_reserve_result};
-use stampede_partition::execution::{Access, Mode};
 use stampede_partition::metadata::{
     AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, read_metadata, write_metadata,
 };
@@ -16,13 +15,11 @@ use stampede_protocol::table_scan::TableScanRequest;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_replication::get_restore_stream_id;
 use stampede_state::{PartitionState, count_committed_ids};
-use stampede_store::Key;
 
 use crate::admission::{check_congestion, create_overload_error};
 use crate::caller::Caller;
-use crate::concurrency::Requester;
 use crate::context::Context;
-use crate::expiry::find_first_hold_expiry_ms;
+use crate::expiry::sweep_if_overdue;
 use crate::feeds;
 use crate::keys::count_recent_failures;
 use crate::standby::create_role_error;
@@ -44,20 +41,10 @@ pub(crate) fn handle_table_scan(
             "the server has no memory for more large results",
         ));
     }
-    let hold_expiry_ms = find_first_hold_expiry_ms(context);
-    let Context { primary, service, locks, history, .. } = context;
-    let is_row_locked = |key: Key, hash| {
-        let requester = &Requester { partition: service.partition, ..Requester::default() };
-        // Only a writer can renew a row. The range lock of a scan may cover rows that it has skipped.
-        !locks.is_row_free(&Access::new(key, hash, Mode::Guard), requester)
-    };
+    sweep_if_overdue(context);
+    let Context { primary, service, history, .. } = context;
     let history = service.select_history(history);
-    let result = reader.read_page(&mut ScanContext {
-        primary,
-        history,
-        is_row_locked: &is_row_locked,
-        hold_expiry_ms,
-    });
+    let result = reader.read_page(&mut ScanContext { primary, history });
     context.policies.budget.charge_work(reader.examined_bytes);
     if is_memory_scarce {
         settle_result(

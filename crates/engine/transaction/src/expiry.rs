@@ -1,4 +1,8 @@
-//! Row expiry.
+//! Row expiry (R43).
+//!
+//! A row exists until a log entry deletes it, so no reader omits an overdue row by its own clock. A request that
+//! meets one deletes it and starts over. A table scan runs one sweep and returns what is left, and an export
+//! returns every row of its cut.
 
 mod on_expire;
 mod prefetch;
@@ -37,8 +41,6 @@ const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 const MAX_SWEEP_ROW_COUNT: usize = 256;
 /// The number of overdue rows that one sweep visits, including those that are locked.
 const MAX_VISITED_ROW_COUNT: usize = 32 << 10;
-/// The number of overdue rows in which a page of a table scan looks for an `on_expire`.
-const MAX_HOLD_SEARCH_ROW_COUNT: usize = 1 << 10;
 /// A sweep also ends after this much work.
 const MAX_SWEEP_WORK_BYTES: usize = 1 << 20;
 /// What a deletion adds to the work of a turn, beside its row, which is copied to the undo queue.
@@ -124,22 +126,14 @@ pub(crate) fn delete_row_if_overdue(context: &mut Context, key: Key) {
     }
 }
 
-/// Returns a lower bound of the expiry times of the overdue rows with an `on_expire`, unless there are none.
-pub(crate) fn find_first_hold_expiry_ms(context: &Context) -> Option<u64> {
-    let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
-    let has_on_expire = |key| {
-        state.get_store(Space::Rows).get(key).is_some_and(|row| StoredRow::has_on_expire(row.value))
-    };
-    (state.iterate_expiring_rows())
-        .take_while(|&(expiry_ms, _)| expiry_ms <= clock_ms)
-        .enumerate()
-        .find(|&(index, (_, key))| index == MAX_HOLD_SEARCH_ROW_COUNT || has_on_expire(key))
-        .map(|(_, (expiry_ms, _))| expiry_ms)
-}
-
-/// Returns whether scans already treat the row `key` as deleted, so that no lock protects it.
-pub(crate) fn is_skipped_row(context: &Context, key: Key) -> bool {
-    context.primary.get_state().get_overdue_ranges().borrow().contains_key(key)
+/// Runs one sweep ahead of its timer if a row is overdue.
+pub(crate) fn sweep_if_overdue(context: &mut Context) {
+    let first_row = context.primary.get_state().iterate_expiring_rows().next();
+    if first_row.is_some_and(|(expiry_ms, _)| expiry_ms <= context.get_clock_ms())
+        && !is_mutated("table-scan-runs-no-sweep")
+    {
+        sweep_overdue_rows(context);
+    }
 }
 
 /// Deletes a bounded number of overdue rows, except those that are locked (R14). The next sweep continues
@@ -160,7 +154,7 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
         .take_while(|&(expiry_ms, _)| expiry_ms <= clock_ms);
     let overdue_rows: SmallVec<[_; 8]> = (candidates.by_ref())
         .take(MAX_VISITED_ROW_COUNT)
-        .filter(|&(_, key)| is_unlocked(context, key) || is_skipped_row(context, key))
+        .filter(|&(_, key)| is_unlocked(context, key))
         .take(MAX_SWEEP_ROW_COUNT)
         .take_while(charge_row)
         .map(|(expiry_ms, key)| {
@@ -204,8 +198,6 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     context.policies.budget.charge_work(work_bytes);
     if is_budget_exhausted {
         context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
-    } else {
-        context.primary.get_state().get_overdue_ranges().take();
     }
     context.finish_dated_entry();
 }

@@ -255,7 +255,7 @@ impl<'a> PageReader<'a> {
     /// Adds the row of `record` to the page, unless the pass in another order has visited it.
     #[inline]
     fn visit_record(&mut self, source: &RowSource, record: Record) {
-        let RowSource { store, pending_rows, min_timestamp, positions } = source;
+        let RowSource { pending_rows, min_timestamp, positions, .. } = source;
         self.examined_bytes += RECORD_COST_BYTES;
         if let Some((table, key)) = split_group(record.key.group)
             && table == self.check.table
@@ -272,12 +272,7 @@ impl<'a> PageReader<'a> {
                     return;
                 }
             };
-            let is_retained = |expiry_ms| {
-                let context = pending_rows.context;
-                (context.is_row_locked)(record.key, store.hash_group(record.key.group))
-                    || context.may_await_on_expire(record.key, expiry_ms)
-            };
-            if let Some(row) = self.select_row(key, record, is_retained) {
+            if let Some(row) = self.select_row(key, record) {
                 encode(&mut self.rows, &row);
                 if StoredRow::has_on_expire(record.value) {
                     encode(
@@ -346,38 +341,24 @@ impl<'a> PageReader<'a> {
         Some([group, sort_key])
     }
 
-    /// Returns the row of `record`, unless it has expired or a condition is false.
-    fn select_row<'r>(
-        &self,
-        key: &'r [u8],
-        record: Record<'r>,
-        is_retained: impl FnOnce(u64) -> bool,
-    ) -> Option<PageRow<'r>> {
-        let StoredRow { expiry_ms, version, on_expire, row } =
+    /// Returns the row of `record`, unless a condition is false.
+    fn select_row<'r>(&self, key: &'r [u8], record: Record<'r>) -> Option<PageRow<'r>> {
+        let StoredRow { expiry_ms, version, row, .. } =
             StoredRow::decode(record.value).expect("stored rows are valid");
         let version = version.unwrap_or(record.version);
-        let ttl_ms = expiry_ms.map(|expiry_ms| {
-            compute_ttl_ms(expiry_ms, self.clock_ms, || {
-                !on_expire.is_empty() || is_retained(expiry_ms)
-            })
-        });
+        let ttl_ms = expiry_ms.map(|expiry_ms| compute_ttl_ms(expiry_ms, self.clock_ms));
         let current = VersionedRow { row: RowRef::from_trusted_bytes(row), version };
-        let is_selected = ttl_ms != Some(0) && self.filter.matches_row(current);
+        let is_selected = self.filter.matches_row(current);
         is_selected.then_some(PageRow { key, sort_key: record.key.sort_key, version, ttl_ms, row })
     }
 }
 
-/// Returns the remaining lifetime of a row, which is 0 if it has expired. A row does not expire while
-/// `is_retained` holds: the holder of a lock may renew it, and an `on_expire` applies with the deletion.
+/// Returns the remaining lifetime of a row. That of an overdue row is 1, because it exists until the log deletes it (R43).
 ///
 /// The current millisecond does not count, so the result never exceeds the `ttl_ms` of the write. The logged
 /// `clock_ms` of a backup may precede the write, so the result is also limited to what a write accepts.
-pub fn compute_ttl_ms(expiry_ms: u64, clock_ms: u64, is_retained: impl FnOnce() -> bool) -> u64 {
-    if expiry_ms > clock_ms {
-        (expiry_ms - clock_ms - 1).clamp(1, MAX_TTL_MS)
-    } else {
-        is_retained().into()
-    }
+pub fn compute_ttl_ms(expiry_ms: u64, clock_ms: u64) -> u64 {
+    expiry_ms.saturating_sub(clock_ms + 1).clamp(1, MAX_TTL_MS)
 }
 
 /// Returns a group with `prefix` in the last quarter of the hashes between `start_key` and `end_group`. The

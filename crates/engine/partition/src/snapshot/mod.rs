@@ -150,8 +150,6 @@ pub struct Snapshot {
     /// The commits at or below the cut that follow an entry above it, by the index of their intent. It is
     /// `None` before that entry.
     late_commits: Option<BTreeMap<LogIndex, LateCommit>>,
-    /// The group and sort key of each row that an intent without a decision writes.
-    prepared_keys: BTreeSet<[Vec<u8>; 2]>,
     /// The image record of a timestamp that no commit in the snapshot exceeds, once it is settled.
     timestamp_record: Vec<u8>,
 }
@@ -166,7 +164,6 @@ impl Snapshot {
             state: PartitionState::new(hash_seed),
             tail: Tail::new(cut_index),
             late_commits: None,
-            prepared_keys: BTreeSet::new(),
             timestamp_record: Vec::new(),
         }
     }
@@ -313,19 +310,15 @@ impl Snapshot {
         record.map(|record| record.value).unwrap_or_default()
     }
 
-    /// Iterates over the rows that are not overdue. The rows of one group are in order.
+    /// Iterates over the rows, including overdue ones. The rows of one group are in order.
     pub fn iterate_rows(&self) -> impl Iterator<Item = Result<SnapshotRow<'_>, SnapshotError>> {
         let clock_ms = self.read_clock_ms();
-        let rows = self.state.get_store(Space::Rows).iterate().map(move |record| {
+        self.state.get_store(Space::Rows).iterate().map(move |record| {
             let (StoredRow { expiry_ms, row, on_expire, .. }, clock_ms) =
                 (StoredRow::decode(record.value)?, clock_ms.clone()?);
-            let is_retained =
-                || !on_expire.is_empty() || self.prepared_keys.contains(&copy_key(record.key));
-            let ttl_ms =
-                expiry_ms.map(|expiry_ms| compute_ttl_ms(expiry_ms, clock_ms, is_retained));
+            let ttl_ms = expiry_ms.map(|expiry_ms| compute_ttl_ms(expiry_ms, clock_ms));
             Ok(SnapshotRow { key: record.key, row, ttl_ms, on_expire })
-        });
-        rows.filter(|row| !matches!(row, Ok(SnapshotRow { ttl_ms: Some(0), .. })))
+        })
     }
 
     /// Applies the encoded `accesses` of the intent `index`, and queues their changes in `feeds`.
@@ -373,7 +366,6 @@ impl Snapshot {
     /// Drops the intent `index`, which the source may have committed after the cut.
     fn discard_intent(&mut self, payload: &[u8], index: LogIndex) {
         for key in Intent::iterate_written_keys(payload) {
-            self.prepared_keys.insert(copy_key(key));
             // If an addition has passed the intent, the source can have shown its version with the row of
             // the other order (R26).
             let row = self.state.get_store(Space::Rows).get(key);
@@ -406,7 +398,6 @@ fn execute_intent(
         rows,
         keys: state.get_keys(),
         key_retention: read_key_retention(state),
-        overdue_ranges: state.get_overdue_ranges(),
         write_version: index,
         clock_ms,
         is_intent: true,

@@ -1,4 +1,4 @@
-//! A table scan omits no overdue row that an `on_expire` may still add to (R43).
+//! A table scan omits only the overdue rows that the log has deleted (R43).
 
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::OnExpire;
@@ -9,8 +9,8 @@ use super::table_scans::try_read_page;
 use crate::support::*;
 
 #[test]
-fn table_scan_omits_an_overdue_target_only_if_it_expires_before_its_hold() {
-    for (hold_ttl_ms, is_omitted) in [(38, false), (40, false), (42, true)] {
+fn table_scan_agrees_with_later_reads_about_an_overdue_target() {
+    for (hold_ttl_ms, is_created_again) in [(38, false), (42, true)] {
         let mut simulation = create_cluster(Options::new(1, 3));
         let key = simulation.find_key(HOME);
         let [mut put, mut puts, mut check] = std::array::from_fn(|_| Transaction::new());
@@ -24,13 +24,13 @@ fn table_scan_omits_an_overdue_target_only_if_it_expires_before_its_hold() {
         puts.put(("holds", &key), &Row::new()).set_ttl_ms(hold_ttl_ms).set_on_expire(&on_expire);
         puts.put((TABLE, &key), &Row::new().with("count", 5)).set_ttl_ms(40);
         simulation.execute(0, &puts).unwrap();
-        simulation.run_for(to_millis(43));
+        simulation.run_for(to_millis(44));
+        assert_eq!(simulation.count_records(HOME, Space::Rows), 2, "a sweep preceded the scan");
         check.check((TABLE, ""));
         let rows = try_read_page(&mut simulation, HOME, &check, &mut Vec::new()).unwrap();
-        assert_eq!(rows.is_empty(), is_omitted, "hold_ttl_ms={hold_ttl_ms}");
-        assert_eq!(simulation.count_records(HOME, Space::Rows), 2, "a sweep preceded the scan");
+        assert_eq!(rows.len(), usize::from(is_created_again), "hold_ttl_ms={hold_ttl_ms}");
         simulation.run_for(to_millis(1000));
-        let expected_row = is_omitted.then(|| Row::new().with("count", 2));
+        let expected_row = is_created_again.then(|| Row::new().with("count", 2));
         assert_eq!(simulation.read_row((TABLE, &key)), expected_row, "hold_ttl_ms={hold_ttl_ms}");
     }
 }
