@@ -91,6 +91,9 @@ pub struct Settings {
     /// Whether the client sends a transaction's operations to all of its partitions at once. That saves
     /// one hop, and takes more packets from the client.
     pub uses_direct_attempts: bool,
+    /// Whether a secret protects the transaction ids. Only tests clear it, to issue ids as release 0.3.0 does.
+    #[doc(hidden)]
+    pub uses_secret: bool,
     /// A client with few requests in flight does so only if its fastest response has taken this long.
     /// On a faster network the additional packets cost the servers more time than the hop takes.
     pub min_direct_response_time: Duration,
@@ -119,6 +122,7 @@ impl Default for Settings {
             max_pending_requests: 1 << 18,
             key_retention: DEFAULT_KEY_RETENTION,
             uses_direct_attempts: true,
+            uses_secret: true,
             min_direct_response_time: Duration::from_millis(2),
         }
     }

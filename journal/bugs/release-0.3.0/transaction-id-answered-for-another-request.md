@@ -1,5 +1,7 @@
 # A transaction id answered for another principal's request
 
+Status: superseded by [client secrets](../../decisions/client-secrets.md), except for the ids of release 0.3.0.
+
 **Found by** a model tester of access control, with the principals of the manual. The warehouse read an id from its feed and committed under the next 20. All 20 orders of the storefront were then
 answered with `committed`, and none existed (`reused_transaction_id_drops_write`). A resend under a known id also returned rows of a table that the sender could not read (`resent_transaction_id_returns_rows`).
 

@@ -226,7 +226,13 @@ impl Cluster {
             write_frame(&mut input[SERVER_COUNT], PartitionId::NONE, &request);
         }
         let (addresses, settings) = (vec!["0".to_owned()], Default::default());
-        let options = MachineOptions { addresses, seed: 1, wall_clock_us: START_UNIX_US, settings };
+        let options = MachineOptions {
+            addresses,
+            seed: 1,
+            secret: Default::default(),
+            wall_clock_us: START_UNIX_US,
+            settings,
+        };
         Self {
             now: Timestamp(0),
             workers,

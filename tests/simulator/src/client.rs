@@ -71,6 +71,7 @@ impl Client {
         let options = MachineOptions {
             addresses: seeds.iter().copied().map(format_address).collect(),
             seed: io.scheduler.rng.random(),
+            secret: Default::default(),
             wall_clock_us: (WALL_CLOCK_ORIGIN_US + now.0).saturating_add_signed(clock_offset_us),
             settings,
         };

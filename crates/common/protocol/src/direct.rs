@@ -4,6 +4,7 @@
 //! A reader returns `None` for any other message, and its caller then uses the derived codec.
 
 use crate::client::{PREPARE_TAGS, Response, ResponseBody};
+use crate::client_secret::ClientSecret;
 use crate::commit::AttemptId;
 use crate::consistency::Consistency;
 use crate::encoding::{read_byte, read_slice, read_varint, write_slice, write_varint};
@@ -45,6 +46,11 @@ pub fn read_execute(mut body: &[u8]) -> Option<(u64, Execute<'_>)> {
         },
         age_ms: if input.is_empty() { 0 } else { read_integer(input)? },
         allows_oversized_rows: !input.is_empty() && read_bool(input)?,
+        secret: if !input.is_empty() && read_bool(input)? {
+            Some(ClientSecret(read_fixed(input)?))
+        } else {
+            None
+        },
     };
     Some((request_id, execute))
 }
@@ -203,6 +209,7 @@ mod tests {
                 min_timestamp: CommitTimestamp(number / 11),
                 age_ms: number as u32,
                 allows_oversized_rows: number == 128,
+                secret: (number > 127).then_some(ClientSecret(!number)),
                 consistency: if number == 128 {
                     Consistency::Snapshot
                 } else {

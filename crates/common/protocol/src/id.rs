@@ -64,7 +64,7 @@ define_id! {
     ClientGeneration(u32)
 }
 define_id! {
-    /// A random number that a client draws at start.
+    /// The hash of a client's [secret](crate::client_secret), or a random number.
     ClientId(u64)
 }
 
@@ -170,7 +170,7 @@ pub struct TransactionId {
     pub client: ClientId,
     /// The partition that decides the transaction and records its outcome.
     pub home: PartitionId,
-    /// Counts from 0 for each `(generation, client, home)`.
+    /// Counts up for each `(generation, client, home)`, from [`Self::FIRST_SECRET_SEQUENCE`] or from 0.
     pub sequence: u64,
 }
 
@@ -200,6 +200,15 @@ impl TransactionId {
     /// The number of consecutive sequence numbers whose outcomes share one record. Each commit logs
     /// that record, which grows with each unused number between two used ones.
     pub const BLOCK_LENGTH: u64 = 512;
+    /// The first sequence number of a client that has a secret. One without would need to issue two million
+    /// ids a second for one home to reach it, and then continues under another client id.
+    pub const FIRST_SECRET_SEQUENCE: u64 = 1 << 27;
+
+    /// Returns whether only a request with the [secret](crate::client_secret) of `client` may use the id.
+    #[inline]
+    pub fn needs_secret(self) -> bool {
+        self.sequence >= Self::FIRST_SECRET_SEQUENCE
+    }
 }
 
 /// Encodes a [`ClientId`] in 8 bytes, because a random number is longer and slower as a varint.

@@ -8,6 +8,7 @@ pub mod admin;
 pub mod channel;
 pub mod checksum;
 pub mod client;
+pub mod client_secret;
 pub mod cluster_version;
 pub mod commit;
 pub mod comparison;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::client_secret::ClientSecret;
 use crate::commit::AttemptId;
 use crate::consistency::Consistency;
 use crate::encoding::{
@@ -155,12 +156,16 @@ pub struct Execute<'a> {
     pub consistency: Consistency,
     /// The time since the client drew `priority`, by which a server tells an old transaction from a slow
     /// clock. The message may end before this field.
-    #[serde(skip_serializing_if = "is_zero", deserialize_with = "read_trailing_field")]
+    #[serde(deserialize_with = "read_trailing_field")]
     pub age_ms: u32,
     /// Whether the operations follow [`validate_oversized_puts`](crate::operation::validate_oversized_puts). That needs
-    /// the capability `admin`, and an `age_ms` above 0, which is otherwise not encoded. The message may end before this field.
-    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "read_trailing_field")]
+    /// the capability `admin`. The message may end before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
     pub allows_oversized_rows: bool,
+    /// The secret of the client of `id`, if that [needs one](TransactionId::needs_secret). The message may end
+    /// before this field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "read_trailing_field")]
+    pub secret: Option<ClientSecret>,
 }
 
 impl Execute<'_> {
@@ -183,6 +188,7 @@ impl Execute<'_> {
             min_timestamp,
             age_ms,
             allows_oversized_rows: self.allows_oversized_rows,
+            secret: self.secret,
         }
     }
 }

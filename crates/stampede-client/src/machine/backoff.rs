@@ -43,10 +43,6 @@ impl RetryPolicy {
         Self { rng: SmallRng::seed_from_u64(seed), budget: MAX_BUDGET, refilled_at: now }
     }
 
-    pub fn draw_random(&mut self) -> u64 {
-        self.rng.random()
-    }
-
     #[inline]
     pub fn record_success(&mut self) {
         self.budget += 1;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use stampede_protocol::client_secret::ClientSecret;
 use stampede_protocol::id::{ClientGeneration, ClientId, PartitionId, TransactionId};
 
 /// The ids that a block takes while its home refuses requests.
@@ -23,40 +24,55 @@ struct Window {
 /// Issues the ids of one [`ClientId`].
 pub(super) struct IdAllocator {
     client: ClientId,
+    secret: ClientSecret,
+    /// The sequence number at which each window starts.
+    first_sequence: u64,
     /// Indexed by home, and grown on demand.
     windows: Vec<Window>,
     /// The oldest is first.
-    former_clients: VecDeque<ClientId>,
+    former_clients: VecDeque<(ClientId, ClientSecret)>,
 }
 
 impl IdAllocator {
-    pub fn new(client: ClientId) -> Self {
-        Self { client, windows: Vec::new(), former_clients: VecDeque::new() }
-    }
-
-    /// Returns whether `id` has the current client id or a recent one.
-    pub fn is_own_id(&self, id: TransactionId) -> bool {
-        id.client == self.client || self.former_clients.contains(&id.client)
-    }
-
-    fn start_client(&mut self, client: ClientId) {
-        if self.former_clients.len() == MAX_FORMER_CLIENT_COUNT {
-            self.former_clients.pop_front();
+    pub fn new(secret: ClientSecret, first_sequence: u64) -> Self {
+        let client = secret.compute_client_id();
+        Self {
+            client,
+            secret,
+            first_sequence,
+            windows: Vec::new(),
+            former_clients: VecDeque::new(),
         }
-        self.former_clients.push_back(std::mem::replace(&mut self.client, client));
-        self.windows.clear();
+    }
+
+    /// Returns the secret of `id`, if that has the current client id or a recent one.
+    #[inline]
+    pub fn find_secret(&self, id: TransactionId) -> Option<ClientSecret> {
+        if id.client == self.client {
+            return Some(self.secret);
+        }
+        self.former_clients
+            .iter()
+            .rfind(|(client, _)| *client == id.client)
+            .map(|&(_, secret)| secret)
     }
 
     /// Continues as another client, whose generations may start lower.
     pub fn change_client(&mut self) {
-        self.start_client(ClientId(self.client.0.wrapping_add(1)));
+        if self.former_clients.len() == MAX_FORMER_CLIENT_COUNT {
+            self.former_clients.pop_front();
+        }
+        self.former_clients.push_back((self.client, self.secret));
+        self.secret = self.secret.derive_secret(0);
+        self.client = self.secret.compute_client_id();
+        self.windows.clear();
     }
 
-    /// Continues as `new_client`, unless the client of the unusable `id` was already replaced. Whoever has
-    /// used or cancelled that id may have done so with the following ones.
-    pub fn replace_client(&mut self, id: TransactionId, new_client: ClientId) {
+    /// Continues as another client, unless that of the unusable `id` was already replaced. Whoever has
+    /// cancelled that id may have done so with the following ones.
+    pub fn replace_client(&mut self, id: TransactionId) {
         if id.client == self.client {
-            self.start_client(new_client);
+            self.change_client();
         }
     }
 
@@ -72,8 +88,9 @@ impl IdAllocator {
             self.windows.resize_with(index + 1, Window::default);
         }
         let window = &mut self.windows[index];
-        if window.generation != generation {
-            *window = Window { generation, ..Window::default() };
+        if window.generation != generation || window.next_sequence == 0 {
+            let (next_sequence, confirmed_sequence) = (self.first_sequence, self.first_sequence);
+            *window = Window { generation, next_sequence, confirmed_sequence, ..Window::default() };
         }
         window.next_sequence += 1;
         TransactionId { generation, client: self.client, home, sequence: window.next_sequence - 1 }
@@ -137,7 +154,7 @@ mod tests {
 
     #[test]
     fn confirmation_stops_at_the_oldest_unreleased_id() {
-        let mut allocator = IdAllocator::new(ClientId(1));
+        let mut allocator = IdAllocator::new(ClientSecret(1), 0);
         let ids = [(); 4].map(|()| allocator.issue_id(ClientGeneration(1), HOME));
         allocator.release_id(ids[2]);
         allocator.release_id(ids[1]);
@@ -148,7 +165,7 @@ mod tests {
 
     #[test]
     fn gap_ends_a_long_block_and_the_skipped_numbers_are_confirmed() {
-        let mut allocator = IdAllocator::new(ClientId(1));
+        let mut allocator = IdAllocator::new(ClientSecret(1), 0);
         let mut ids = Vec::new();
         for _ in 0..=SHORT_BLOCK_LENGTH {
             ids.push(allocator.issue_id(ClientGeneration(1), HOME));
@@ -165,14 +182,14 @@ mod tests {
 
     #[test]
     fn no_id_repeats_when_the_generation_decreases() {
-        let mut allocator = IdAllocator::new(ClientId(1));
+        let mut allocator = IdAllocator::new(ClientSecret(1), 0);
         let ids = [1, 2, 1, 2].map(|number| allocator.issue_id(ClientGeneration(number), HOME));
         assert_eq!(std::collections::BTreeSet::from(ids).len(), ids.len());
     }
 
     #[test]
     fn an_id_of_an_old_generation_confirms_nothing_in_the_new_one() {
-        let mut allocator = IdAllocator::new(ClientId(1));
+        let mut allocator = IdAllocator::new(ClientSecret(1), 0);
         let old_id = allocator.issue_id(ClientGeneration(1), HOME);
         let new_ids = [(); 2].map(|()| allocator.issue_id(ClientGeneration(2), HOME));
         assert_eq!(new_ids.map(|id| id.sequence), [0, 1]);

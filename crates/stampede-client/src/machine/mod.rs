@@ -39,6 +39,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use stampede_protocol::client::RequestBody;
+use stampede_protocol::client_secret::ClientSecret;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{FrameError, encode};
 use stampede_protocol::handshake::ServerIdentity;
@@ -81,6 +82,8 @@ pub struct MachineOptions {
     pub addresses: Vec<String>,
     /// Determines the client id, so it must differ between all clients of a cluster.
     pub seed: u64,
+    /// Protects the transaction ids. The requests reveal `seed`, so it must be drawn separately.
+    pub secret: ClientSecret,
     /// The wall clock at creation, in microseconds. It sets priorities.
     pub wall_clock_us: u64,
     /// Timeouts and limits.
@@ -140,10 +143,10 @@ pub struct ClientMachine<T> {
 impl<T> ClientMachine<T> {
     /// Creates a client, which connects when it gets its first request.
     pub fn new(options: MachineOptions, now: Timestamp) -> Self {
-        let MachineOptions { addresses, seed, wall_clock_us, settings } = options;
+        let MachineOptions { addresses, seed, secret, wall_clock_us, settings } = options;
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
-            executor: Executor::new(addresses, settings, &mut rng, now),
+            executor: Executor::new(addresses, settings, secret, &mut rng, now),
             replies: VecDeque::new(),
             reservations: BTreeMap::new(),
             abandoned_reservations: BTreeMap::new(),

@@ -9,6 +9,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::{Events, Poll};
+use stampede_protocol::client_secret::ClientSecret;
 use stampede_protocol::time::Timestamp;
 
 use self::sockets::Sockets;
@@ -48,11 +49,13 @@ impl<T> PollClient<T> {
         (options.validate_addresses())
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?;
         let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let draw_random =
+            || rand::TryRngCore::try_next_u64(&mut rand::rngs::OsRng).map_err(io::Error::other);
         let machine_options = MachineOptions {
             addresses: options.addresses.clone(),
             // Not the thread's generator, whose state a forked process shares with its parent.
-            seed: rand::TryRngCore::try_next_u64(&mut rand::rngs::OsRng)
-                .map_err(io::Error::other)?,
+            seed: draw_random()?,
+            secret: ClientSecret(draw_random()?),
             wall_clock_us: wall_clock.as_micros() as u64,
             settings: options.settings,
         };

@@ -106,7 +106,13 @@ impl Harness {
     pub fn with_seeds(seeds: &[u32], settings: Settings) -> Self {
         let addresses = seeds.iter().map(u32::to_string).collect();
         let now = Timestamp(1_000_000);
-        let options = MachineOptions { addresses, seed: 7, wall_clock_us: 0, settings };
+        let options = MachineOptions {
+            addresses,
+            seed: 7,
+            secret: Default::default(),
+            wall_clock_us: 0,
+            settings,
+        };
         let mut harness = Self {
             machine: ClientMachine::new(options, now),
             now,

@@ -98,7 +98,8 @@ fn refusal_keeps_the_id_and_a_logged_abort_replaces_it() {
     assert_eq!(second.get_id(), first.get_id());
     harness.abort(&second, create_error(ErrorCode::Conflict));
     let third = harness.take_request();
-    assert_eq!((third.get_id().sequence, third.get_execute().confirmed_sequence), (1, 1));
+    let sequences = [third.get_id().sequence, third.get_execute().confirmed_sequence];
+    assert_eq!(sequences, [first.get_id().sequence + 1; 2]);
     harness.commit(&third, &[]);
     assert_eq!(harness.take_outcome().unwrap().attempt_count, 3);
 }

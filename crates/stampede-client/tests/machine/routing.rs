@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stampede_client::{ErrorCode, Settings};
 use stampede_protocol::client::ResponseBody;
+use stampede_protocol::id::TransactionId;
 
 use crate::harness::{Harness, Received, create_write};
 
@@ -151,8 +152,11 @@ fn unavailable_partition_occupies_at_most_half_of_the_pending_limit() {
     assert_eq!(harness.take_error_code(), ErrorCode::Unavailable);
     harness.elect_primary(2);
     harness.run_for(Duration::from_millis(200));
-    let sequences: Vec<_> =
-        harness.requests.iter().map(|request| request.get_id().sequence).collect();
+    let sequences: Vec<_> = harness
+        .requests
+        .iter()
+        .map(|request| request.get_id().sequence - TransactionId::FIRST_SECRET_SEQUENCE)
+        .collect();
     assert_eq!(sequences, Vec::from_iter(0..51));
 }
 

@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use stampede_protocol::Transaction;
 use stampede_protocol::id::ServerId;
+use stampede_protocol::id::TransactionId;
 use stampede_sim::{DiskCondition, FAILOVER_LIMIT, Options, Simulation, Verdict};
 
 use crate::support::*;
@@ -81,7 +82,8 @@ fn candidate_keeps_requests_while_a_newly_slow_voter_answers() {
     simulation.delay_link(first, second, to_millis(75));
     simulation.delay_link(second, first, to_millis(75));
     let commit = simulation.wait_for_transaction(ticket).unwrap();
-    assert_eq!(commit.transaction_id.unwrap().sequence, DEPOSIT_COUNT as u64);
+    let expected_sequence = TransactionId::FIRST_SECRET_SEQUENCE + DEPOSIT_COUNT as u64;
+    assert_eq!(commit.transaction_id.unwrap().sequence, expected_sequence);
 }
 
 /// Returns the commit gap if `crashed` loses power `delay` after `slow` got up to 150 ms of jitter.

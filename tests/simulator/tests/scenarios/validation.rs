@@ -16,7 +16,8 @@ fn invalid_operations_are_refused_before_they_are_logged() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let mut transaction = create_deposit(&simulation, &[HOME]);
     let mut id = simulation.execute(0, &transaction).unwrap().transaction_id.unwrap();
-    id.sequence += 1;
+    // Such an id is unused, and needs no secret.
+    id.sequence = 0;
     let sort_key = "x".repeat(MAX_KEY_BYTES + 1);
     transaction.put((TABLE, &simulation.find_key(HOME), &sort_key), &Row::new());
     let request = RequestBody::Transaction(TransactionRequest::Execute(Execute {

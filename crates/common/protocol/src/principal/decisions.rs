@@ -128,6 +128,8 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
             consistency: _,
             // The home demands the capability `admin` for it.
             allows_oversized_rows: _,
+            // The home compares it with the id (R11).
+            secret: _,
             operations,
         }) => decide_operations(operations, id.is_some() || reservation.is_some()),
         // `can_prepare_directly` bounds the priority, and the home counts only a vote on its own operations (R16).

@@ -119,7 +119,12 @@ pub(super) fn conclude_transaction(
             write_changes(context, execution, None, Some(id), stamp);
         }
         if let Some(principal) = identity.principal {
-            record_owner(context, id, principal);
+            record_owner(
+                context,
+                id,
+                principal,
+                matches!(response, TransactionResponse::Aborted(_)),
+            );
             delete_confirmed_replies(context, id, principal, identity.confirmed_sequence);
         }
     }

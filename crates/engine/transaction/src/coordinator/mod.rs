@@ -70,7 +70,7 @@ use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateRespons
 use crate::outcomes::{
     admit_reply, check_generation, check_id, check_outcome_growth, create_cancelled_error,
     create_used_id_error, is_foreign_commit, respond_if_decided, respond_if_executed,
-    respond_to_resend,
+    respond_if_secret_is_wrong, respond_to_resend,
 };
 use crate::participant::{AnsweredRead, ReadShares, try_read_resolved_rows};
 use crate::retry::{ISOLATION_DELAY, TimeoutEstimator};
@@ -182,7 +182,8 @@ impl Coordinator {
         if let Some(id) = id {
             check_id(context, id)?;
             // A first copy almost never has a cancelled id, so that is tested only when it concludes.
-            if !execute.is_resend && respond_if_executed(context, caller, id)
+            if respond_if_secret_is_wrong(context, caller, id, execute)
+                || !execute.is_resend && respond_if_executed(context, caller, id)
                 || self.join_task(context, caller, id, operations)?
                 || execute.is_resend && respond_to_resend(context, caller, id)?
             {

@@ -27,8 +27,10 @@ use stampede_state::{Outcome, encode_client_group};
 use stampede_store::{Cursor, Key};
 
 use self::abort_causes::{find_abort_cause, record_abort_causes};
-use self::owners::{Ownership, find_ownership, has_earlier_mark};
-pub(crate) use self::owners::{create_used_id_error, is_foreign_commit, record_owner};
+use self::owners::{Ownership, find_ownership, has_earlier_mark, is_protected};
+pub(crate) use self::owners::{
+    create_used_id_error, is_foreign_commit, record_owner, respond_if_secret_is_wrong,
+};
 pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
 use crate::admission::check_query_reserve;
@@ -299,7 +301,13 @@ fn respond_with_outcome(
 ) {
     context.record_mark(Mark::RecordedOutcomeAnswered);
     let principal = caller.client.principal;
-    let ownership = find_ownership(context, id, principal);
+    // A resend has shown the secret, and a status query learns nothing from a commit but the fact.
+    let ownership = if is_protected(context, id) && (needs_results || outcome == Outcome::Committed)
+    {
+        Ownership::Own
+    } else {
+        find_ownership(context, id, principal)
+    };
     let is_in_doubt = match ownership {
         Ownership::Own => false,
         Ownership::Foreign => needs_results || has_earlier_mark(context, id, principal),
@@ -359,7 +367,7 @@ pub(crate) fn create_cancelled_error(id: TransactionId) -> Error {
 }
 
 /// Adds the deletion of some replies of the client of `id` below `confirmed_sequence` to the open
-/// entry. A restricted `principal` confirms only its own.
+/// entry. Without the secret of `id`, a restricted `principal` confirms only its own.
 #[inline]
 pub(crate) fn delete_confirmed_replies(
     context: &mut Context,
@@ -371,7 +379,8 @@ pub(crate) fn delete_confirmed_replies(
     if replies.is_empty() {
         return;
     }
-    let (group, end) = (encode_client_group(id), confirmed_sequence.to_be_bytes());
+    // An id that needs no secret must not reach the replies of those that do.
+    let (group, end) = (encode_client_group(id), confirmed_sequence.min(id.sequence).to_be_bytes());
     let group = &*group;
     let sequences: SmallVec<[u64; MAX_CONFIRMED_COUNT]> = replies
         .scan(group, (Bound::Unbounded, Bound::Excluded(&end[..])), false)
@@ -379,6 +388,7 @@ pub(crate) fn delete_confirmed_replies(
         .filter_map(|record| record.key.sort_key.try_into().ok().map(u64::from_be_bytes))
         .filter(|&sequence| {
             principal.has_all_actions()
+                || id.needs_secret()
                 || find_ownership(context, TransactionId { sequence, ..id }, principal)
                     == Ownership::Own
         })

@@ -256,7 +256,8 @@ impl<C> Executor<C> {
                 return self.router.links.send_request(link, partition, &frame, self.now);
             }
             (kind, Some(id)) if kind == Kind::Status || request.history == History::Settling => {
-                let is_own = self.ids.is_own_id(id) || self.prepared_ids.is_own_id(id);
+                let is_own =
+                    self.ids.find_secret(id).or(self.prepared_ids.find_secret(id)).is_some();
                 TransactionRequest::QueryStatus(QueriedId { id, is_own })
             }
             (Kind::RestoreCheck, _) => {
@@ -285,8 +286,9 @@ impl<C> Executor<C> {
                     }),
                     min_timestamp: self.max_timestamp,
                     consistency: session.consistency,
-                    age_ms: age_ms.max(session.allows_oversized_rows.into()),
+                    age_ms,
                     allows_oversized_rows: session.allows_oversized_rows,
+                    secret: id.filter(|id| id.needs_secret()).and_then(|id| ids.find_secret(id)),
                 };
                 // A later copy repeats the attempt, so that another primary frees its intents at once.
                 // A read needs no intents, unless it validates the reads of an interactive transaction.

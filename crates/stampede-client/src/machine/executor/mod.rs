@@ -15,9 +15,10 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
+use stampede_protocol::client_secret::ClientSecret;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::ServerIdentity;
-use stampede_protocol::id::{ClientId, PartitionId, TransactionId};
+use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
 use self::abandoned::AbandonedWrites;
@@ -136,9 +137,12 @@ impl<C> Executor<C> {
     pub fn new(
         addresses: Vec<String>,
         settings: Settings,
+        secret: ClientSecret,
         rng: &mut impl Rng,
         now: Timestamp,
     ) -> Self {
+        let first_sequence =
+            if settings.uses_secret { TransactionId::FIRST_SECRET_SEQUENCE } else { 0 };
         Self {
             now,
             completions: VecDeque::new(),
@@ -147,8 +151,8 @@ impl<C> Executor<C> {
             requests: RequestTable::new(),
             // The other half is for the status queries of abandoned writes.
             max_request_count: settings.max_pending_requests.min(MAX_REQUEST_COUNT / 2),
-            ids: IdAllocator::new(ClientId(rng.random())),
-            prepared_ids: IdAllocator::new(ClientId(rng.random())),
+            ids: IdAllocator::new(secret.derive_secret(rng.random()), first_sequence),
+            prepared_ids: IdAllocator::new(secret.derive_secret(rng.random()), first_sequence),
             abandoned_writes: AbandonedWrites::default(),
             cancelled_calls: CancelledCalls::default(),
             homes: HomeSelector::new(),
@@ -486,7 +490,13 @@ mod tests {
     #[test]
     fn backlog_of_a_link_ends_with_its_cluster() {
         let (mut rng, seeds) = (SmallRng::seed_from_u64(1), vec!["seed:7400".to_owned()]);
-        let mut executor = Executor::<()>::new(seeds, Settings::default(), &mut rng, Timestamp(0));
+        let mut executor = Executor::<()>::new(
+            seeds,
+            Settings::default(),
+            ClientSecret(1),
+            &mut rng,
+            Timestamp(0),
+        );
         let link = executor
             .router
             .links

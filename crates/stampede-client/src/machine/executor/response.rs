@@ -13,7 +13,7 @@ use stampede_protocol::encoding::read_varint;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::forwarding::FORWARDABLE_FLAG;
 use stampede_protocol::frame::{Frame, FrameError};
-use stampede_protocol::id::{ClientId, PartitionId};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_FRAME_BYTES;
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::standby::STANDBY_REFUSAL_MESSAGE;
@@ -227,7 +227,7 @@ impl<C> Executor<C> {
         let request = &self.requests[slot];
         let is_only_copy = request.kind == Kind::Write && request.history == History::NotExecuted;
         if let Some(id) = request.id.filter(|_| is_only_copy) {
-            self.ids.replace_client(id, ClientId(self.retry_policy.draw_random()));
+            self.ids.replace_client(id);
         }
         is_only_copy
     }

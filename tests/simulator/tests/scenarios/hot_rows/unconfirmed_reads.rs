@@ -56,7 +56,8 @@ fn reserved_row_keeps_its_version_if_the_entry_that_applied_it_is_lost() {
     simulation.execute(0, &create_deposit(&simulation, &[PARTICIPANT])).unwrap();
     let mut write = create_deposit(&simulation, &[HOME]);
     let mut id = simulation.execute(0, &write).unwrap().transaction_id.unwrap();
-    id.sequence += 1;
+    // Such an id is unused, and needs no secret.
+    id.sequence = 0;
     write.put((TABLE, &simulation.find_key(PARTICIPANT)), &Row::new().with(FIELD, 7));
     let ticket = start_reservation(&mut simulation, 1);
     simulation.wait_for_reply(ticket);

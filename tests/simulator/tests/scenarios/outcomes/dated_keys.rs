@@ -489,6 +489,7 @@ fn row_of_a_generated_key_is_refused_outside_the_scope_in_its_name() {
         [scope.as_ref(), &b""[..]].map(|scope| generate_scoped_key(&mut simulation, scope));
     let commit = simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
     let mut id = commit.transaction_id.unwrap();
+    id.sequence = 0;
     // A client of release 0.1 uses the whole name as the partition key, or as the sort key under a scope.
     for (key, sort_key) in [
         (scoped_key.get_name(), &b""[..]),

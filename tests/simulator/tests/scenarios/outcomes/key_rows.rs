@@ -7,6 +7,7 @@ use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
 use stampede_protocol::handshake::AccessLevel;
+use stampede_protocol::id::TransactionId;
 use stampede_protocol::idempotency::{
     DIGEST_FIELD, ERROR_FIELD, KEY_TABLE, compute_digests, create_cancellation,
 };
@@ -47,7 +48,7 @@ pub fn send_write(
     let mut put = Transaction::new();
     put.put(("ids", &simulation.find_key(HOME)), &Row::new());
     let mut id = simulation.execute(0, &put).unwrap().transaction_id.unwrap();
-    id.client.0 ^= 1 << 40;
+    id.sequence -= TransactionId::FIRST_SECRET_SEQUENCE;
     let execute = Execute { id: Some(id), ..Execute::default() };
     let answer = send_execute(simulation, client_index, transaction, execute);
     answer.map(|results| assert!(results.is_some())).map_err(|error| error.code)

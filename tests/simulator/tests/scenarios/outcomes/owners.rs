@@ -2,6 +2,7 @@
 
 use stampede_client::{Status, StatusQuery, Target};
 use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::client_secret::ClientSecret;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::TransactionId;
@@ -23,11 +24,18 @@ pub fn create_principal(name: &str, table: &str, actions: &[Action]) -> Principa
         .unwrap()
 }
 
-/// Returns one cluster with an unrestricted [`OWNER`], and one with a restricted one.
+/// Like [`create_clusters_with`], for clients of release 0.3.0.
 fn create_clusters() -> [Simulation; 2] {
+    create_clusters_with(false)
+}
+
+/// Returns one cluster with an unrestricted [`OWNER`], and one with a restricted one.
+fn create_clusters_with(uses_secret: bool) -> [Simulation; 2] {
     let storefront = create_principal("storefront", TABLE, &[Action::Read, Action::Write]);
     [Principal::ADMIN, storefront].map(|principal| {
-        let mut simulation = create_cluster(Options::new(1, 3));
+        let mut options = Options::new(1, 3);
+        options.client_settings.uses_secret = uses_secret;
+        let mut simulation = create_cluster(options);
         simulation.set_client_principal(OWNER, principal);
         let warehouse = create_principal("warehouse", "shipments", &[Action::Write]);
         simulation.set_client_principal(WAREHOUSE, warehouse);
@@ -175,15 +183,48 @@ fn first_id_of_a_block_of_a_replaced_client_is_not_taken_for_the_own() {
     }
 }
 
-/// The home cannot tell this query from that of an operator about the other principal's transaction.
 #[test]
-#[should_panic(expected = "the status is that of another principal")]
 fn other_process_of_a_principal_does_not_take_another_commit_for_its_own() {
-    let [mut simulation, _] = create_clusters();
-    let id = predict_next_id(&mut simulation);
-    send_shipment(&mut simulation, create_first_copy(id)).unwrap();
-    let status = simulation.query_status(0, &StatusQuery::Id(id)).unwrap();
-    assert_ne!(status, Status::Committed, "the status is that of another principal");
+    for mut simulation in create_clusters_with(true) {
+        let id = predict_next_id(&mut simulation);
+        for secret in [None, Some(ClientSecret(id.client.0))] {
+            for copy in [create_first_copy(id), create_resend(id)] {
+                assert_eq!(send_shipment(&mut simulation, Execute { secret, ..copy }), Ok(None));
+            }
+        }
+        let status = simulation.query_status(0, &StatusQuery::Id(id));
+        assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");
+        let commit = simulation.execute(OWNER, &create_deposit(&simulation, &[HOME])).unwrap();
+        let query = StatusQuery::Id(commit.transaction_id.unwrap());
+        for client_index in [0, OWNER, WAREHOUSE] {
+            assert_eq!(simulation.query_status(client_index, &query), Ok(Status::Committed));
+        }
+        assert_eq!(read_balances(&mut simulation)[0], 2);
+    }
+}
+
+#[test]
+fn resend_with_the_secret_gets_its_results_whatever_others_have_confirmed() {
+    for mut simulation in create_clusters_with(true) {
+        let id = predict_next_id(&mut simulation);
+        let mut read = create_deposit(&simulation, &[HOME]);
+        read.get((TABLE, &simulation.find_key(HOME)));
+        let count = intercept(&mut simulation, Verdict::Drop, is_transaction_response);
+        let ticket = simulation.start_transaction(OWNER, &read);
+        wait_for_count(&mut simulation, &count, 1);
+        simulation.clear_filter();
+        assert_eq!(send_shipment(&mut simulation, create_resend(id)), Ok(None));
+        let unprotected_copy = create_first_copy(TransactionId { sequence: 0, ..id });
+        let confirmation = Execute { confirmed_sequence: u64::MAX, ..unprotected_copy };
+        let mut put = Transaction::new();
+        put.put(("shipments", &simulation.find_key(HOME)), &Row::new());
+        assert_eq!(send_execute(&mut simulation, 0, &put, confirmation), Ok(Some(vec![])));
+        let renamed = create_principal("renamed", TABLE, &[Action::Read, Action::Write]);
+        simulation.set_client_principal(OWNER, renamed);
+        let results = simulation.wait_for_transaction(ticket).unwrap().decode_results(&read);
+        assert_eq!(results.unwrap().last().unwrap().get_row().unwrap().get_integer(FIELD), Some(2));
+        assert_eq!(simulation.query_status(OWNER, &StatusQuery::Id(id)), Ok(Status::Committed));
+    }
 }
 
 #[test]

@@ -82,7 +82,7 @@ fn assert_outcomes_are_bounded(generation: Option<ClientGeneration>, is_read: bo
     delete.delete((TABLE, &key));
     let generation = generation.unwrap_or(committed_id.generation);
     for client in (0..8000).map(ClientId) {
-        let id = TransactionId { generation, client, ..committed_id };
+        let id = TransactionId { generation, client, sequence: 0, ..committed_id };
         let execute = TransactionRequest::Execute(Execute {
             id: Some(id),
             priority: Priority(simulation.get_wall_clock_us()),
