@@ -1,5 +1,7 @@
 # After an import, keys that the source committed were reported as `aborted`
 
+Status: superseded by [every import records a source](../../decisions/every-import-records-a-source.md).
+
 **Found by** a model tester of suspected faults. An export filled an empty cluster while its source kept running. A minute later, the new cluster answered `aborted` for 20 of 20 keys that the source committed.
 
 **Cause.** The import raised the key floors once, which assumes that the source has ended. Only a restore and a promotion wrote the record of a source that may still commit (R67).

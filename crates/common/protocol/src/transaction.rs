@@ -105,8 +105,8 @@ pub enum TransactionRequest<'a> {
     /// [`TransactionResponse::Committed`], whose results are an encoded `bool`: whether that is new.
     RetireSource(u64),
     /// States that an import is about to fill the partition from a cluster that may still commit (R67). Answered by
-    /// [`TransactionResponse::Committed`], whose results are an encoded `bool`: whether it ignores this, because it has
-    /// rows and the caller is no administrator.
+    /// [`TransactionResponse::Committed`], whose results are an encoded `bool`: whether it ignores this, as only
+    /// release 0.3.0 does.
     RecordSource,
 }
 

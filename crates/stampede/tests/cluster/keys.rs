@@ -1,6 +1,6 @@
 //! What a client is told about an idempotency key.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use stampede_client::{
     Client, Error, ErrorCode, Failure, IdempotencyKey, Status, StatusQuery, TransactionOptions,
@@ -128,12 +128,6 @@ async fn new_cluster_aborts_no_earlier_commit_and_can_be_restored_after_a_query(
     }
 }
 
-/// Makes the file at `path` over a minute old.
-fn backdate_file(path: &str) {
-    let time = SystemTime::now() - Duration::from_secs(61);
-    std::fs::File::open(path).unwrap().set_modified(time).unwrap();
-}
-
 #[tokio::test]
 async fn import_of_an_own_piped_export_expires_no_generated_key() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
@@ -145,7 +139,6 @@ async fn import_of_an_own_piped_export_expires_no_generated_key() {
     client.execute(&create_increment("charged")).await.unwrap();
     run_on_cluster(&cluster, &["import", &path, "--keep-keys"]).await;
     assert!(matches!(get_status(&client, &*uuid, None).await, Status::Aborted { .. }));
-    backdate_file(&path);
     run_on_cluster(&cluster, &["import", &path]).await;
     for key in [key, uuid.into(), client.generate_key("ada").await.unwrap()] {
         let status = get_status(&client, key, None).await;
@@ -205,7 +198,6 @@ async fn exported_commit_is_never_reported_as_aborted_by_the_importing_cluster()
     client.execute_with(&create_increment("charged"), &create_options("payment")).await.unwrap();
     run_on_cluster(&source, &["export", "--output", &path]).await;
 
-    backdate_file(&path);
     run_on_cluster(&target, &["import", &path]).await;
     target.kill_all();
     target.restart_all_and_wait().await;
@@ -226,7 +218,6 @@ async fn cluster_that_an_export_has_filled_aborts_no_key_until_its_source_is_ret
         let format_line =
             |key| format!(r#"{{"table":"t","key":"{key}",{sort_key_field}"row":{{}}}}"#) + "\n";
         std::fs::write(&path, String::from_iter((0..200).map(format_line))).unwrap();
-        backdate_file(&path);
         if has_rows {
             run_on_cluster(&cluster, &["import", &path, "--keep-keys"]).await;
         }
@@ -244,10 +235,7 @@ async fn cluster_that_an_export_has_filled_aborts_no_key_until_its_source_is_ret
     }
 }
 
-/// A new price list has the same bytes. See
-/// `journal/bugs/release-0.3.0/import-reported-keys-of-its-source-as-aborted.md`.
 #[tokio::test]
-#[should_panic = "a commit of the source is aborted"]
 async fn export_that_was_converted_to_csv_aborts_no_key_of_its_source() {
     let (source, target) = tokio::join!(TestCluster::start(), TestCluster::start());
     let (client, directory) = (source.connect().await, tempfile::tempdir().unwrap());
@@ -256,34 +244,19 @@ async fn export_that_was_converted_to_csv_aborts_no_key_of_its_source() {
         serde_json::from_str(&run_on_cluster(&source, &["export", "--output", "-"]).await).unwrap();
     let path = directory.path().join("rows.csv").display().to_string();
     std::fs::write(&path, format!("key,count\n{},{}\n", row["key"], row["row"]["count"])).unwrap();
+    let target_client = target.connect().await;
+    target_client.execute(&create_increment("other")).await.unwrap();
     run_on_cluster(&target, &["import", &path, "--table", "counters"]).await;
 
-    let target_client = target.connect().await;
-    assert_only_later_keys_are_aborted(&target_client, None).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
     let sent_at = Some(Instant::now());
-    client.execute_with(&create_increment("charged"), &create_options("later")).await.unwrap();
-    let status = get_status(&target_client, "later", sent_at).await;
-    assert!(!matches!(status, Status::Aborted { .. }), "a commit of the source is aborted");
-}
-
-#[tokio::test]
-async fn reformatted_export_is_recognized_by_the_empty_sort_key_of_its_last_row() {
-    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
-    let client = cluster.connect().await;
-    let path = directory.path().join("rows.jsonl").display().to_string();
-    let format_line = |key| {
-        let sort_key = if key == 199 { "" } else { "1001" };
-        format!(r#"{{"table": "t", "key": "{key}", "sort_key": "{sort_key}", "row": {{}}}}"#) + "\n"
-    };
-    std::fs::write(&path, String::from_iter((0..200).map(format_line))).unwrap();
-    backdate_file(&path);
-    // Any JSON Lines record a source in a cluster without rows.
-    run_on_cluster(&cluster, &["import", &path, "--keep-keys"]).await;
-    run_on_cluster(&cluster, &["import", &path]).await;
-
-    let status = get_status(&client, IdempotencyKey::generate_name(), Some(Instant::now())).await;
-    assert!(matches!(status, Status::Expired { .. }), "{status:?}");
-    assert_eq!(run_on_cluster(&cluster, &["retire-source"]).await.trim(), "retired the source");
+    for key in [IdempotencyKey::generate_name(), "later".to_owned()] {
+        client.execute_with(&create_increment("charged"), &create_options(&*key)).await.unwrap();
+        let status = get_status(&target_client, key, sent_at).await;
+        assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+    }
+    assert_eq!(run_on_cluster(&target, &["retire-source"]).await.trim(), "retired the source");
+    assert_only_later_keys_are_aborted(&target_client, sent_at).await;
 }
 
 #[tokio::test]
@@ -398,10 +371,10 @@ async fn start_stopped_import(
 async fn key_that_is_sent_during_an_import_from_a_pipe_is_expired() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
-    // An empty cluster would cover no period until `retire-source`.
-    client.execute(&create_increment("charged")).await.unwrap();
     for (table, version) in [("plain", ""), ("exported", r#", "version": 1"#)] {
         let mut child = start_stopped_import(&cluster, table, version).await;
+        // The cluster covers no period before this.
+        run_on_cluster(&cluster, &["retire-source"]).await;
         wait_until("the covered period reaches a second", async || {
             let status = get_status(&client, "undated", None).await;
             matches!(status, Status::Expired { covered_period: Some(period) } if period.as_secs() >= 1)

@@ -104,12 +104,11 @@ async fn query_any_primary(
 }
 
 /// Expires the earlier idempotency keys that name no cluster, because imported rows may be their effects. The
-/// floor of UUIDs is `lead` minus [`MAX_KEY_CLOCK_SKEW`] ahead of the present, so a `lead` of zero spares the
-/// requests that are under way. Returns whether the cluster has rows.
-pub async fn record_import(client: &Client, lead: Duration) -> Result<bool, BackupError> {
+/// floor of UUIDs is [`MAX_KEY_CLOCK_SKEW`] behind the present, which spares the requests that are under way.
+pub async fn record_import(client: &Client) -> Result<(), BackupError> {
     let partitions = (0..client.get_partition_count().await?).map(PartitionId);
     let time = fetch_median_time(client, Duration::ZERO).await?;
-    raise_key_floors(client, partitions, (time + lead).saturating_sub(MAX_KEY_CLOCK_SKEW)).await
+    raise_key_floors(client, partitions, time.saturating_sub(MAX_KEY_CLOCK_SKEW)).await
 }
 
 /// Makes `partitions` expire every idempotency key so far that names no lineage. Returns once a new UUID is above
@@ -133,7 +132,7 @@ async fn expire_earlier_keys(
 }
 
 /// States that the cluster whose export is about to fill this one may still commit (R67). Returns whether any
-/// partition has ignored that, because it has rows and the caller is no administrator.
+/// partition has ignored that, as release 0.3.0 does if it has rows and the caller is no administrator.
 pub async fn record_source(client: &Client) -> Result<bool, BackupError> {
     let partitions = (0..client.get_partition_count().await?).map(PartitionId);
     query_any_primary(client, partitions, TransactionRequest::RecordSource).await
@@ -148,14 +147,14 @@ pub async fn retire_source(client: &Client) -> Result<bool, BackupError> {
     query_any_primary(client, partitions, request).await
 }
 
-/// Expires the UUIDs up to the Unix time `floor`. Returns whether any of `partitions` has rows.
+/// Expires the UUIDs up to the Unix time `floor`.
 async fn raise_key_floors(
     client: &Client,
     partitions: impl Iterator<Item = PartitionId>,
     floor: Duration,
-) -> Result<bool, BackupError> {
+) -> Result<(), BackupError> {
     let request = TransactionRequest::RaiseKeyFloor(floor.as_millis() as u64 + 1);
-    query_any_primary(client, partitions, request).await
+    query_any_primary(client, partitions, request).await.map(drop)
 }
 
 /// Sends a request that is answered with the status of a replica.

@@ -12,8 +12,6 @@ pub struct JsonLinesReader<R> {
     input: BufReader<R>,
     buffer: Vec<u8>,
     line: u64,
-    /// `None` before the first row.
-    is_export: Option<bool>,
     allows_oversized_rows: bool,
 }
 
@@ -21,7 +19,7 @@ impl<R: Read> JsonLinesReader<R> {
     /// Creates a reader of UTF-8 text.
     pub fn new(input: R) -> Self {
         let input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
-        Self { input, buffer: Vec::new(), line: 0, is_export: None, allows_oversized_rows: false }
+        Self { input, buffer: Vec::new(), line: 0, allows_oversized_rows: false }
     }
 
     /// Sets whether an export may hold the rows that release 0.2.0 has stored above the limit.
@@ -42,8 +40,6 @@ impl<R: Read> JsonLinesReader<R> {
             }
             ImportError::at_line(self.line, message)
         })?;
-        let is_export = self.is_export.get_or_insert_with(|| has_export_form(text));
-        *is_export = *is_export || parsed.sort_key.as_ref().is_empty() && has_sort_key_field(text);
         put.clear();
         let mut builder = put.put((&*parsed.table, &parsed.key, &parsed.sort_key), &parsed.row.0);
         if let Some(ttl_ms) = parsed.ttl_ms {
@@ -56,7 +52,7 @@ impl<R: Read> JsonLinesReader<R> {
             );
         }
         put.set_allow_oversized_rows(
-            self.allows_oversized_rows && self.is_export == Some(true) && put.has_oversized_row(),
+            self.allows_oversized_rows && put.has_oversized_row() && has_export_form(text),
         );
         validate_put(put, self.line)
     }
@@ -78,10 +74,6 @@ impl<R: Read> RowReader for JsonLinesReader<R> {
             }
         }
     }
-
-    fn is_export(&self) -> bool {
-        self.is_export == Some(true)
-    }
 }
 
 /// Returns whether the valid `line` has `table`, `key`, `sort_key` and `row` in that order, without spaces.
@@ -91,9 +83,4 @@ fn has_export_form(line: &[u8]) -> bool {
         .into_iter()
         .fold(remainder, |text, field| Some(text?.split_once(field)?.1))
         .is_some()
-}
-
-/// An export states even an empty sort key, which outlasts its conversion by a JSON tool.
-fn has_sort_key_field(line: &[u8]) -> bool {
-    str::from_utf8(line).is_ok_and(|line| line.contains(r#""sort_key""#))
 }

@@ -57,12 +57,6 @@ pub trait RowReader {
     /// Replaces the content of `put` by one validated `put` of the next row. Returns its line, or
     /// `None` at the end of the input.
     fn read_row(&mut self, put: &mut Transaction) -> Result<Option<u64>, ImportError>;
-
-    /// Returns whether the first row has the form that `stampede export` writes, or any row so far states an empty
-    /// `sort_key`.
-    fn is_export(&self) -> bool {
-        false
-    }
 }
 
 fn validate_put(put: &Transaction, line: u64) -> Result<(), ImportError> {

@@ -23,7 +23,6 @@ use stampede_protocol::id::ClientGeneration;
 use stampede_protocol::idempotency::{GeneratedKey, KeyDate, is_failure, is_key_group};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_keys;
-use stampede_protocol::principal::Capability;
 use stampede_protocol::recovery::{RESTORE_TIME_GROUP, SOURCE_END_GROUP, UNKNOWN_SOURCE_END_MS};
 use stampede_protocol::{RowRef, quote_bytes};
 use stampede_replication::RECOVERY_GROUP;
@@ -383,16 +382,10 @@ fn read_source_end_ms(context: &Context) -> u64 {
     read_metadata(context.primary.get_state(), SOURCE_END_GROUP).unwrap_or_default()
 }
 
-/// Logs that a source may still commit. Only an administrator can undo that, so a partition with rows ignores anyone
-/// else.
+/// Handles the request of an import to log that a source may still commit.
 pub(crate) fn record_source(context: &mut Context, caller: Caller) -> Result<(), Error> {
-    let is_ignored = context.primary.get_state().has_user_rows()
-        && !caller.client.principal.has_capability(Capability::Admin)
-        && read_source_end_ms(context) != UNKNOWN_SOURCE_END_MS;
-    if !is_ignored {
-        log_unknown_source_end(context);
-    }
-    hold_value(context, caller, is_ignored);
+    log_unknown_source_end(context);
+    hold_value(context, caller, false);
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use crate::cluster_arguments::ClusterArguments;
 use crate::output::{print_json, print_line};
 use crate::source_arguments::SourceCheckArguments;
 
-/// Follows the result of a restore or of an unplanned promotion, and precedes an import from another cluster.
+/// Follows the result of a restore or of an unplanned promotion.
 pub const RETIREMENT_NOTE: &str = "note: once the source can never commit again, run `stampede retire-source` on this \
     cluster. Until then, a status query for an absent idempotency key that was not generated answers `expired`";
 

@@ -13,7 +13,6 @@ use std::io::{self, Read, Seek};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, anyhow, bail};
 use clap::{Args, ValueEnum};
@@ -29,7 +28,7 @@ use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use self::deferred_rows::DeferredRows;
-use self::key_expiry::{ExportDeniedError, KeyExpiry};
+use self::key_expiry::{ImportDeniedError, finish_key_expiry, start_key_expiry};
 use self::oversized_rows::check_oversized_rows;
 use self::stored_expiry::check_no_row_expires;
 use self::write_mode::{WriteMode, check_no_field_is_removed};
@@ -130,7 +129,7 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
         let result =
             load_rows(source, mode, deferred_rows, !arguments.keep_keys, &client, &mut loader)
                 .await;
-        if result.as_ref().is_err_and(|error| error.is::<ExportDeniedError>()) {
+        if result.as_ref().is_err_and(|error| error.is::<ImportDeniedError>()) {
             return result;
         }
         result.with_context(|| {
@@ -215,10 +214,6 @@ async fn load_rows(
     let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
     let bar = create_progress_bar("importing", Some(source.length));
     let parser_bar = bar.clone();
-    let is_export = source.is_export.get() == Some(&true);
-    let modification_time = source.modification_time;
-    let is_json = source.schema.is_none();
-    let start_expiry = || KeyExpiry::start(client, is_json, is_export, modification_time);
     let parser = spawn_blocking(move || {
         let mut chunk = Transaction::new();
         let result = source.read_rows(&parser_bar, None, |put| {
@@ -229,10 +224,11 @@ async fn load_rows(
         _ = sender.blocking_send(chunk);
         (result.map(drop), deferred_rows)
     });
-    let mut expiry = None;
+    let mut has_started = false;
     while let Some(chunk) = chunks.recv().await {
-        if expires_keys && expiry.is_none() && chunk.get_operation_count() > 0 {
-            expiry = Some(start_expiry().await?);
+        if expires_keys && !has_started && chunk.get_operation_count() > 0 {
+            start_key_expiry(client).await?;
+            has_started = true;
         }
         loader.add(&mode.create_writes(&chunk)).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
@@ -240,14 +236,14 @@ async fn load_rows(
     let (result, deferred_rows) = parser.await?;
     loader.finish().await?;
     if result.is_ok() && !deferred_rows.is_empty() {
-        if expires_keys && expiry.is_none() {
-            expiry = Some(start_expiry().await?);
+        if expires_keys && !has_started {
+            start_key_expiry(client).await?;
+            has_started = true;
         }
         deferred_rows.write_rows(mode, client, loader).await?;
     }
-    let end_time = Instant::now();
-    if let Some(expiry) = expiry {
-        expiry.finish(client, end_time, result.is_ok()).await?;
+    if has_started {
+        finish_key_expiry(client).await?;
     }
     result
 }
@@ -307,10 +303,6 @@ struct RowSource {
     /// The file, or a copy of input that can be read only once.
     file: File,
     length: u64,
-    /// `None` for a pipe.
-    modification_time: Option<SystemTime>,
-    /// [`RowReader::is_export`], once all rows have been checked.
-    is_export: OnceLock<bool>,
     encoding: Option<&'static Encoding>,
     /// `None` for JSON Lines.
     schema: Option<CsvSchema>,
@@ -330,8 +322,8 @@ impl RowSource {
             File::open(&path)
         };
         let mut file = file.with_context(|| format!("cannot open {}", path.display()))?;
-        let metadata = file.metadata().ok().filter(|metadata| metadata.is_file());
-        if metadata.is_none() || file.stream_position()? > 0 {
+        if !file.metadata().is_ok_and(|metadata| metadata.is_file()) || file.stream_position()? > 0
+        {
             let context = || {
                 format!("no row was written: cannot copy {} to a file in TMPDIR", path.display())
             };
@@ -343,8 +335,6 @@ impl RowSource {
             path,
             length: file.metadata()?.len(),
             file,
-            modification_time: metadata.and_then(|metadata| metadata.modified().ok()),
-            is_export: OnceLock::new(),
             encoding: arguments.encoding,
             schema: None,
             allows_oversized_rows: !arguments.merge,
@@ -403,7 +393,6 @@ impl RowSource {
                 counter.add_row(&operation, line).context(KEY_FILE_ERROR)?;
             }
         }
-        self.is_export.get_or_init(|| reader.is_export());
         key_counter.unwrap_or_default().count_keys().context(KEY_FILE_ERROR)
     }
 

@@ -283,14 +283,14 @@ async fn import_of_holds_needs_no_read() {
 }
 
 #[tokio::test]
-async fn export_that_is_refused_beside_other_rows_reports_no_partial_write() {
+async fn export_is_imported_beside_other_rows_without_the_admin_token() {
     let cluster = start_cluster().await;
     run_as(&cluster, "admin", &["put", "stock", "boots", "{}"]).await.unwrap();
     let path = cluster.get_options().get_credentials_directory().join("rows.jsonl");
     fs::write(&path, r#"{"table":"stock","key":"lamp","sort_key":"","row":{}}"#).unwrap();
     let import = ["import", path.to_str().unwrap()];
-    let error = run_as(&cluster, "read-write", &import).await.unwrap_err();
-    assert!(error.contains("no row was written") && !error.contains("stopped after"), "{error}");
+    let output = run_as(&cluster, "read-write", &import).await.unwrap();
+    assert!(output.contains("imported 1 rows") && output.contains("retire-source"), "{output}");
 }
 
 #[tokio::test]

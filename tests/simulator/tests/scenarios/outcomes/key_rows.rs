@@ -242,19 +242,14 @@ fn import_cannot_expire_the_keys_of_the_next_day() {
 }
 
 #[test]
-fn only_an_administrator_records_a_source_in_a_partition_with_rows() {
+fn import_without_the_admin_token_records_a_source_in_a_partition_with_rows() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
-    // The last call is that of a repeated import, whose source is already recorded.
-    for (level, is_ignored) in [
-        (AccessLevel::ReadWrite, true),
-        (AccessLevel::ReadWrite, true),
-        (AccessLevel::Admin, false),
-        (AccessLevel::ReadWrite, false),
-    ] {
-        simulation.set_client_principal(0, Principal::from_level(level));
-        let ticket = simulation
-            .start_client_call(0, async |client| stampede_backup::record_source(&client).await);
-        assert_eq!(simulation.wait_for_client_call(ticket).unwrap(), is_ignored, "{level:?}");
-    }
+    simulation.set_client_principal(0, Principal::from_level(AccessLevel::ReadWrite));
+    let ticket = simulation
+        .start_client_call(0, async |client| stampede_backup::record_source(&client).await);
+    assert!(
+        !simulation.wait_for_client_call(ticket).unwrap(),
+        "a partition has ignored the source"
+    );
 }
