@@ -77,7 +77,7 @@ impl Failure {
             transaction
                 .iterate()
                 .nth(self.error.operation_index.unwrap_or_default() as usize)
-                .is_some_and(|operation| operation.is_source_of(&self.error))
+                .is_some_and(|operation| self.error.message.contains(&operation.to_string()))
         };
         let label = transaction.find_label(&self.error).filter(is_source).map(Into::into);
         Self { label: self.label.or(label), ..self }

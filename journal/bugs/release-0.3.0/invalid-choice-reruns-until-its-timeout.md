@@ -1,5 +1,7 @@
 # An invalid interactive transaction reruns until its timeout (open)
 
+Status: superseded by [conditions that cannot hold](../../decisions/conditions-that-cannot-hold.md).
+
 **Found by** a model tester of recorded histories. A labelled `first_of` had a false condition, and then one on a field that the same transaction had set to `$commit_time`. `execute` reports `invalid_request`.
 `transact` ran about 6,000 attempts, and failed with `conflict`. Nothing is committed.
 
@@ -7,4 +9,4 @@
 
 **No fix was tried.** The client could evaluate all conditions of such an alternative.
 
-**Test.** `reproductions/known_issues/condition_on_placeholder_reruns_until_timeout.py` is an expected failure.
+**Test.** `reproductions/recovery/condition_on_placeholder_reruns_until_timeout.py` is an expected failure.

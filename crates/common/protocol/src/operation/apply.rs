@@ -8,7 +8,6 @@ use super::{Change, Condition, Operation, OperationKind};
 use crate::encoding::{compare_names, quote_bytes, write_slice};
 use crate::error::{Error, ErrorCode, ReturnedRows};
 use crate::limits::{MAX_RETURNED_ROW_BYTES, MAX_ROW_BYTES};
-use crate::placeholder::find_placeholder;
 use crate::row::{EncodedField, RowRef, VersionedRow, write_field};
 use crate::value::{ListRef, ValueRef, write_list};
 
@@ -39,17 +38,6 @@ impl<'a> Operation<'a> {
     where
         'a: 's,
     {
-        for condition in self.iterate_conditions() {
-            if let Some(field) = condition.get_comparison().map(|comparison| comparison.field)
-                && let Some(value) = current.and_then(|current| current.row.get_field(field))
-                && self.kind != OperationKind::Insert
-            {
-                self.check_bound(field, value)?;
-            }
-            if !condition.evaluate(current) {
-                break;
-            }
-        }
         self.check_conditions(current)?;
         Ok(match self.kind {
             OperationKind::Put | OperationKind::Insert => {
@@ -83,19 +71,6 @@ impl<'a> Operation<'a> {
             Some(condition) => Err(self.create_condition_error(&condition)),
             None => Ok(()),
         }
-    }
-
-    /// Refuses a condition on `field` if its `value` is known only at the commit.
-    #[inline(never)]
-    pub fn check_bound(&self, field: &[u8], value: ValueRef) -> Result<(), Error> {
-        let Some(placeholder) = find_placeholder(value) else { return Ok(()) };
-        let field = quote_bytes(field);
-        Err(self.create_error(
-            ErrorCode::InvalidRequest,
-            format_args!(
-                "a condition cannot test field {field}, in which an earlier operation has written {placeholder}"
-            ),
-        ))
     }
 
     /// Overwrites `scratch` with `row` after the changes of an `update`. Ignores the conditions.

@@ -10,6 +10,7 @@ mod condition;
 mod on_expire;
 mod options;
 mod scan;
+mod unbound_fields;
 mod validate;
 
 pub use apply::Effect;

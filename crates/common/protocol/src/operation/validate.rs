@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::options::{FIRST_OF_FLAG, KIND_MASK, PLACEHOLDERS_FLAG, read_option_slices};
 use super::scan::read_row_version;
+use super::unbound_fields::check_unbound_fields;
 use super::{
     Change, Condition, ExpiryUpdate, Operation, OperationKind, is_reserved_table,
     iterate_operations,
@@ -125,19 +126,21 @@ pub fn validate_logged_operations(mut operations: &[u8]) -> Result<(), Error> {
     Ok(())
 }
 
-/// Checks what only the `operations` of a whole transaction show: the number of their placeholders, and that
-/// each [`Placeholder::Chosen`] names a `first_of` update.
+/// Checks what only the `operations` of a whole transaction show: the number of their placeholders, that
+/// each [`Placeholder::Chosen`] names a `first_of` update, and that no condition tests one.
 pub fn validate_placeholders(operations: &[u8]) -> Result<(), Error> {
     let (mut is_first_of, mut count) = (SmallVec::<[bool; 256]>::new(), 0);
     for (tag, _) in read_sequence!(operations, read_record) {
         is_first_of.push(tag & FIRST_OF_FLAG != 0);
     }
+    let mut first_index = is_first_of.len();
     for (index, (tag, mut bytes)) in (0..).zip(read_sequence!(operations, read_record)) {
         let Some(operation) =
             (tag & PLACEHOLDERS_FLAG != 0).then(|| Operation::read(&mut bytes)).flatten()
         else {
             continue;
         };
+        first_index = first_index.min(index as usize);
         let mut unbound = None;
         operation.visit_placeholders(|placeholder| {
             count += 1;
@@ -152,7 +155,8 @@ pub fn validate_placeholders(operations: &[u8]) -> Result<(), Error> {
             return Err(create_invalid_error(message).with_operation_index(index));
         }
     }
-    check_count("transaction", count, MAX_PLACEHOLDER_COUNT, "placeholders")
+    check_count("transaction", count, MAX_PLACEHOLDER_COUNT, "placeholders")?;
+    check_unbound_fields(operations, first_index)
 }
 
 /// Checks the encoded operation `bytes`, which has options, if it `is_selected`. Returns

@@ -4,7 +4,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::operation::Effect;
 use stampede_protocol::result::{read_scan_result, write_scan_result};
 use stampede_protocol::{
-    Comparison, EncodeValue, Row, Scan, ScanPage, Transaction, Value, VersionedRow,
+    Comparison, EncodeValue, Placeholder, Row, Scan, ScanPage, Transaction, Value, VersionedRow,
 };
 
 const KEY: (&str, &str) = ("stock", "sku-7");
@@ -103,6 +103,31 @@ fn update_errors_name_the_field() {
     );
     let wrong_type = apply(Some(&row), |t| _ = t.update(KEY).append("name", &[1])).unwrap_err();
     assert!(wrong_type.message.ends_with("cannot append to field \"name\", whose type is string"));
+}
+
+#[test]
+fn condition_on_a_placeholder_is_invalid_whatever_the_rows_hold() {
+    let (east, north) = (("stock", "lamp", "east"), ("stock", "lamp", "north"));
+    let validate = |add_writes: &dyn Fn(&mut Transaction)| {
+        let mut transaction = Transaction::new();
+        transaction.update(east).set("time", Placeholder::CommitTime);
+        add_writes(&mut transaction);
+        (transaction.update_first_of("stock", "lamp", ["west", "east"]))
+            .if_field("available", Comparison::Gte, 1)
+            .if_field("time", Comparison::Gt, 0);
+        transaction.validate().map(drop).map_err(|error| (error.code, error.operation_index))
+    };
+    let refuse = |index| Err((ErrorCode::InvalidRequest, Some(index)));
+    assert_eq!(validate(&|_| {}), refuse(1));
+    assert_eq!(validate(&|t| _ = t.update(east).append("time", &[1])), refuse(2));
+    assert_eq!(validate(&|t| _ = t.delete(north)), refuse(2));
+    assert_eq!(validate(&|t| _ = t.update(east).set("time", 1)), Ok(()));
+    assert_eq!(validate(&|t| _ = t.delete(east)), Ok(()));
+    let move_placeholder = |t: &mut Transaction| {
+        t.put(east, &Row::new().with("other", Placeholder::CommitTime));
+        t.put(north, &Row::new().with("time", Placeholder::CommitTime));
+    };
+    assert_eq!(validate(&move_placeholder), Ok(()));
 }
 
 fn scan_page(sort_keys: &[&'static str], scan: &Scan) -> ScanPage {

@@ -238,15 +238,10 @@ impl<'a> Access<'a> {
                         claim.evaluate_comparison(comparison, operand)
                     }
                     // No pending addition can change a field that is not an integer.
-                    Some(value) => {
-                        operation.check_bound(field, value)?;
-                        comparison.evaluate(value, operand)
-                    }
+                    Some(value) => comparison.evaluate(value, operand),
                     None => false,
                 },
-                Condition::FieldOrDefault(encoded) => {
-                    self.evaluate_with_default(operation, encoded, row)?
-                }
+                Condition::FieldOrDefault(encoded) => self.evaluate_with_default(encoded, row),
                 Condition::Exists(_) => condition.evaluate(current),
                 Condition::Version(_) => {
                     self.mode = self.mode.merge_with(Mode::Read);
@@ -263,23 +258,17 @@ impl<'a> Access<'a> {
 
     /// Only a write lock can create an absent field, so the default needs no claim.
     #[inline(never)]
-    fn evaluate_with_default(
-        &mut self,
-        operation: &Operation,
-        encoded: DefaultedComparison<'a>,
-        row: RowRef,
-    ) -> Result<bool, Error> {
+    fn evaluate_with_default(&mut self, encoded: DefaultedComparison<'a>, row: RowRef) -> bool {
         let Some(condition) = Condition::FieldOrDefault(encoded).get_comparison() else {
-            return Ok(false);
+            return false;
         };
         let value = row.get_field(condition.field);
         if let Some(ValueRef::Integer(value)) = value
             && let Some(claim) = self.claim_field(condition.field, || Some(value))
         {
-            return Ok(claim.evaluate_comparison(condition.comparison, condition.operand));
+            return claim.evaluate_comparison(condition.comparison, condition.operand);
         }
-        value.map_or(Ok(()), |value| operation.check_bound(condition.field, value))?;
-        Ok(condition.evaluate(value))
+        condition.evaluate(value)
     }
 
     /// Drops the change, and keeps the lock that the results of the conditions need.
