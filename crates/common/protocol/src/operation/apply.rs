@@ -68,7 +68,10 @@ impl<'a> Operation<'a> {
             );
         }
         match self.iterate_conditions().find(|condition| !condition.evaluate(current)) {
-            Some(condition) => Err(self.create_condition_error(&condition)),
+            Some(condition) => Err(self.create_condition_error(
+                &condition,
+                current.map(|current| current.row).unwrap_or_default(),
+            )),
             None => Ok(()),
         }
     }
@@ -126,12 +129,20 @@ impl<'a> Operation<'a> {
         }
     }
 
-    /// Returns the error for a false `condition` of this operation.
+    /// Returns the error for a `condition` of this operation that is false for `row`.
     #[cold]
-    pub fn create_condition_error(&self, condition: &Condition) -> Error {
+    pub fn create_condition_error(&self, condition: &Condition, row: RowRef) -> Error {
+        let mismatch = condition.get_comparison().and_then(|comparison| {
+            let (value, operand) = (row.get_field(comparison.field)?, comparison.operand);
+            let is_number = |value| matches!(value, ValueRef::Integer(_) | ValueRef::Float(_));
+            let (field_type, operand_type) = (value.get_type_name(), operand.get_type_name());
+            (field_type != operand_type && !(is_number(value) && is_number(operand))).then(|| {
+                format!(", because the field has type {field_type} and the operand has type {operand_type}")
+            })
+        });
         self.create_error(
             ErrorCode::ConditionFailed,
-            format_args!("condition {condition} is false"),
+            format_args!("condition {condition} is false{}", mismatch.unwrap_or_default()),
         )
     }
 

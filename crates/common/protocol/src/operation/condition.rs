@@ -41,6 +41,21 @@ impl Comparison {
         ["eq", "ne", "lt", "lte", "gt", "gte"][self as usize]
     }
 
+    /// Returns whether the comparison needs an order of its values.
+    pub fn needs_order(self) -> bool {
+        !matches!(self, Self::Eq | Self::Ne)
+    }
+
+    /// Returns whether any value satisfies the comparison with `operand`, as far as its type tells.
+    #[inline]
+    pub fn can_hold(self, operand: ValueRef) -> bool {
+        match operand {
+            ValueRef::Null | ValueRef::List(_) | ValueRef::Map(_) => !self.needs_order(),
+            ValueRef::Float(float) if float.is_nan() => self == Self::Ne,
+            _ => true,
+        }
+    }
+
     /// Returns whether the comparison holds. Values [without an order](ValueRef::compare) satisfy
     /// only `Eq` or `Ne`.
     #[inline(always)]

@@ -6,7 +6,7 @@ use super::options::{FIRST_OF_FLAG, KIND_MASK, PLACEHOLDERS_FLAG, read_option_sl
 use super::scan::read_row_version;
 use super::unbound_fields::check_unbound_fields;
 use super::{
-    Change, Condition, ExpiryUpdate, Operation, OperationKind, is_reserved_table,
+    Change, Comparison, Condition, ExpiryUpdate, Operation, OperationKind, is_reserved_table,
     iterate_operations,
 };
 use crate::encoding::{
@@ -383,9 +383,10 @@ fn validate_conditions(mut input: &[u8]) -> Result<(), Error> {
     while !input.is_empty() {
         let condition =
             Condition::read(&mut input).ok_or_else(|| create_malformed_error("condition"))?;
-        if let Condition::Field { field, operand, .. } = condition {
+        if let Condition::Field { field, comparison, operand } = condition {
             check_utf8("field name", field)?;
             validate_value::<false>(operand, field, 0)?;
+            check_operand(condition, comparison, operand)?;
         } else if condition.is_on_field() {
             validate_defaulted_condition(condition)?;
         }
@@ -403,7 +404,25 @@ fn validate_defaulted_condition(condition: Condition) -> Result<(), Error> {
         condition.get_comparison().ok_or_else(|| create_malformed_error("condition"))?;
     check_utf8("field name", comparison.field)?;
     let mut values = comparison.default.into_iter().chain([comparison.operand]);
-    values.try_for_each(|value| validate_value::<false>(value, comparison.field, 0))
+    values.try_for_each(|value| validate_value::<false>(value, comparison.field, 0))?;
+    check_operand(condition, comparison.comparison, comparison.operand)
+}
+
+/// Refuses a condition that is false for every row, because its failure would look like a sold-out row.
+#[inline]
+fn check_operand(
+    condition: Condition,
+    comparison: Comparison,
+    operand: ValueRef,
+) -> Result<(), Error> {
+    if comparison.can_hold(operand) { Ok(()) } else { Err(create_operand_error(condition)) }
+}
+
+#[cold]
+fn create_operand_error(condition: Condition) -> Error {
+    create_invalid_error(format!(
+        "condition {condition} can never be true: null, lists and maps support only eq and ne, and NaN only ne"
+    ))
 }
 
 fn validate_changes<const ALLOWS_PLACEHOLDERS: bool>(mut input: &[u8]) -> Result<(), Error> {

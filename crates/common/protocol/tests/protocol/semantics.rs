@@ -130,6 +130,44 @@ fn condition_on_a_placeholder_is_invalid_whatever_the_rows_hold() {
     assert_eq!(validate(&move_placeholder), Ok(()));
 }
 
+#[test]
+fn comparison_that_can_never_be_true_is_invalid() {
+    let nan = Value::Float(f64::NAN);
+    for operand in [Value::Null, Value::List(Vec::new()), Value::Map(Default::default()), nan] {
+        for comparison in Comparison::ALL {
+            let is_valid = comparison == Comparison::Ne
+                || comparison == Comparison::Eq && !matches!(operand, Value::Float(_));
+            let [mut plain, mut defaulted] = [Transaction::new(), Transaction::new()];
+            plain.check(KEY).if_field("field", comparison, &operand);
+            defaulted.check(KEY).if_field_or("field", comparison, &operand, 0);
+            for transaction in [plain, defaulted] {
+                let code = transaction.validate().err().map(|error| error.code);
+                assert_eq!(
+                    code,
+                    (!is_valid).then_some(ErrorCode::InvalidRequest),
+                    "{transaction:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn false_comparison_names_both_types_if_they_differ() {
+    let row = Row::new().with("text", "3").with("float", 0.5).with("integer", 0);
+    let mismatch = "is false, because the field has type string and the operand has type integer";
+    for (field, suffix) in
+        [("text", mismatch), ("float", "is false"), ("integer", "is false"), ("absent", "is false")]
+    {
+        let result = apply(Some(&row), |t| _ = t.check(KEY).if_field(field, Comparison::Gte, 1));
+        let error = result.unwrap_err();
+        assert!(
+            error.code == ErrorCode::ConditionFailed && error.message.ends_with(suffix),
+            "{error}"
+        );
+    }
+}
+
 fn scan_page(sort_keys: &[&'static str], scan: &Scan) -> ScanPage {
     let row = VersionedRow { row: Default::default(), version: VERSION };
     let rows = list_in_range(sort_keys, scan.to_ref()).into_iter().map(|key| (key, row));

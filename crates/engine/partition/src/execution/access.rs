@@ -249,7 +249,7 @@ impl<'a> Access<'a> {
                 }
             };
             if !is_true && !tolerates_false_condition {
-                return Err(operation.create_condition_error(&condition));
+                return Err(operation.create_condition_error(&condition, row));
             }
             are_true &= is_true;
         }
