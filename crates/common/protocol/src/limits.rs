@@ -40,6 +40,9 @@ pub const MAX_SCAN_ROW_COUNT: u32 = 10_000;
 pub const MAX_SCAN_PAGE_BYTES: usize = 4 << 20;
 /// The longest lifetime of a row: 100 years.
 pub const MAX_TTL_MS: u64 = 100 * 365 * 24 * 3600 * 1000;
+/// The largest sum of the magnitudes that one transaction adds to tables that its principal may not read. An overflow
+/// would reveal a field's value, and reaching one takes two billion such transactions.
+pub const MAX_UNREADABLE_ADDITION_SUM: u64 = 1 << 32;
 /// The largest number of sort keys in a `first_of`.
 pub const MAX_ALTERNATIVE_COUNT: usize = 64;
 /// The longest sort key in a `first_of`, in bytes.

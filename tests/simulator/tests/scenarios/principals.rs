@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use stampede_client::{Status, StatusQuery, Target};
 use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::limits::MAX_UNREADABLE_ADDITION_SUM;
+use stampede_protocol::operation::OnExpire;
 use stampede_protocol::principal::{Action, Principal, PrincipalDefinition};
 use stampede_protocol::recovery::ReplicaRequest;
 use stampede_protocol::transaction::{Execute, Priority, Reserve, TransactionRequest};
@@ -138,15 +141,15 @@ fn inspection_of_a_replica_has_no_sizes_without_the_capability_status() {
     }
 }
 
-/// No fix is possible: see `journal/bugs/release-0.3.0/reader-of-one-table-received-others.md`.
 #[test]
-#[should_panic(expected = "the principal has found the value")]
 fn principal_that_only_adds_cannot_find_the_value_of_a_field() {
     let (mut simulation, balance) = (create_cluster(Options::new(1, 3)), 123_456_789);
     let mut put = Transaction::new();
     put.put((TABLE, "ada"), &Row::new().with(FIELD, balance));
     simulation.execute(0, &put).unwrap();
-    simulation.set_client_principal(RESTRICTED, create_principal("a", TABLE, &[Action::Add(None)]));
+    let tables = [(TABLE.into(), vec![Action::Add(None)]), ("holds".into(), vec![Action::Write])];
+    let definition = PrincipalDefinition { tables: tables.into(), ..Default::default() };
+    simulation.set_client_principal(RESTRICTED, Principal::intern_definition(definition).unwrap());
     let mut max_addend = 0;
     for bit in (0..63).rev() {
         let (mut probe, addend) = (Transaction::new(), max_addend | 1i64 << bit);
@@ -157,4 +160,19 @@ fn principal_that_only_adds_cannot_find_the_value_of_a_field() {
         }
     }
     assert_ne!(i64::MAX - max_addend, balance, "the principal has found the value");
+
+    let mut run_additions = |amounts: &[i64], expiry_amount| {
+        let mut transaction = Transaction::new();
+        amounts
+            .iter()
+            .for_each(|&amount| _ = transaction.update((TABLE, "ada")).add(FIELD, amount));
+        let on_expire = OnExpire::new().with_update(TABLE, "", [(FIELD, expiry_amount)]);
+        transaction.put(("holds", "ada"), &Row::new()).set_ttl_ms(60_000).set_on_expire(&on_expire);
+        simulation.execute(RESTRICTED, &transaction).map(drop).map_err(|failure| failure.error.code)
+    };
+    let limit = MAX_UNREADABLE_ADDITION_SUM as i64;
+    assert_eq!(run_additions(&[limit - 2, -1], 1), Ok(()));
+    for (amounts, expiry_amount) in [(&[limit, -1][..], 0), (&[1], limit), (&[1, i64::MIN], 0)] {
+        assert_eq!(run_additions(amounts, expiry_amount), Err(ErrorCode::PermissionDenied));
+    }
 }

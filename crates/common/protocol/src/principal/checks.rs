@@ -10,6 +10,7 @@ use crate::feed::FeedRequest;
 use crate::handshake::AccessLevel;
 use crate::idempotency::is_key_read;
 use crate::image::ImageAction;
+use crate::limits::MAX_UNREADABLE_ADDITION_SUM;
 use crate::operation::{
     Change, ExpiryUpdate, Operation, OperationKind, is_reserved_table, iterate_operations,
 };
@@ -277,9 +278,11 @@ impl Principal {
     }
 
     fn check_operations(self, operations: &[u8], allows_key_read: bool) -> Result<(), Error> {
+        let mut unreadable_sum = 0;
         for (index, operation) in (0..).zip(iterate_operations(operations)) {
             if !is_reserved_table(operation.table) {
                 self.check_operation(&operation)
+                    .and_then(|()| self.check_amounts(&operation, &mut unreadable_sum))
                     .map_err(|error| error.with_operation_index(index))?;
                 continue;
             }
@@ -333,6 +336,35 @@ impl Principal {
             | OperationKind::CheckRange => {}
         }
         self.check_expiry_updates(operation)
+    }
+
+    /// Adds to `unreadable_sum` the magnitudes that `operation` adds to tables that the principal may not read.
+    fn check_amounts(
+        self,
+        operation: &Operation<'_>,
+        unreadable_sum: &mut u64,
+    ) -> Result<(), Error> {
+        let mut check_amount = |table, amount: i64| {
+            if self.has_action(table, RequiredAction::Read) {
+                return Ok(());
+            }
+            *unreadable_sum += amount.unsigned_abs();
+            if *unreadable_sum <= MAX_UNREADABLE_ADDITION_SUM {
+                return Ok(());
+            }
+            Err(self.refuse_request(format_args!(
+                "the action read on table {}, which additions of over {MAX_UNREADABLE_ADDITION_SUM} in one transaction need",
+                quote_bytes(table)
+            )))
+        };
+        operation
+            .iterate_adds()
+            .try_for_each(|(_, amount)| check_amount(operation.table, amount))?;
+        ExpiryUpdate::iterate(operation.get_on_expire().unwrap_or_default()).try_for_each(
+            |update| {
+                update.iterate_adds().try_for_each(|(_, amount)| check_amount(update.table, amount))
+            },
+        )
     }
 
     fn check_expiry_updates(self, operation: &Operation<'_>) -> Result<(), Error> {
