@@ -5,16 +5,24 @@ import (
 	"reflect"
 )
 
-// contextChain is a context, followed by the ancestors whose end can end it.
+// contextChain is a context, with the ancestors whose end can end it.
 //
 // A parent closes its channel before it cancels its children. So a goroutine can wake and start a write
 // while the Err of a child is still nil.
-type contextChain []contextLink
-
-type contextLink struct {
+type contextChain struct {
 	ctx context.Context
-	// isSynchronous is true if ctx cancels its children itself, and false if their goroutines follow its channel.
-	isSynchronous bool
+	// synchronousLinks belong to the package context, and cancel their children themselves.
+	synchronousLinks []synchronousLink
+	// customLinks are the other contexts, whose channels the goroutines of their children follow.
+	customLinks []context.Context
+	// isIncomplete is true if a custom type hides an ancestor. The end of ctx can then be on its way at any
+	// time, so later writes of the call's rows wait until the call has ended.
+	isIncomplete bool
+}
+
+type synchronousLink struct {
+	ctx  context.Context
+	done <-chan struct{}
 }
 
 // maxWrapperDepth bounds the search through contexts that embed each other, which can form a cycle.
@@ -44,21 +52,25 @@ func findCancelContextKey() any {
 	return recorder.key
 }
 
-// buildContextChain returns an empty chain if ctx cannot end.
+// buildContextChain returns a chain without links if ctx cannot end.
 func buildContextChain(ctx context.Context) contextChain {
-	var chain contextChain
+	chain := contextChain{ctx: ctx}
 	// A parent can delegate to one of its descendants, as gin.Context does.
 	isVisited := map[<-chan struct{}]bool{}
 	for ctx != nil && ctx.Done() != nil && !isVisited[ctx.Done()] {
-		isVisited[ctx.Done()] = true
 		owner, depth := findChannelOwner(ctx)
-		if owner != nil && depth == 0 && len(chain) > 0 {
-			chain = append(chain, contextLink{owner, true})
+		if owner != nil && depth == 0 {
+			chain.synchronousLinks = append(chain.synchronousLinks, synchronousLink{owner, ctx.Done()})
+		} else if len(isVisited) == 0 || reflect.TypeOf(ctx).Kind() != reflect.Pointer {
+			chain.customLinks = append(chain.customLinks, ctx)
 		} else {
-			chain = append(chain, contextLink{ctx, false})
+			// It may have been changed since its child was created, so its error proves nothing.
+			break
 		}
+		isVisited[ctx.Done()] = true
 		ctx = getEmbeddedContext(owner)
 	}
+	chain.isIncomplete = ctx == nil || ctx.Done() != nil
 	return chain
 }
 
@@ -93,20 +105,28 @@ func getEmbeddedContext(ctx context.Context) context.Context {
 	return embedded
 }
 
-// getError returns the error of a context that has ended the first one or will end it, or nil.
+// getError returns the error of a context that has ended c.ctx or will end it, or nil.
 //
 // The error of a synchronous ancestor proves nothing, because a parent can delegate to another context since its
 // child was created. So the chain waits until that ancestor has cancelled its real children.
-func (c contextChain) getError() error {
-	for _, link := range c {
-		if link.isSynchronous && link.ctx.Err() != nil {
+func (c *contextChain) getError() error {
+	hasEndedLink := false
+	for _, link := range c.synchronousLinks {
+		// Unlike Err, this takes no mutex.
+		select {
+		case <-link.done:
 			waitForChildren(link.ctx)
+			hasEndedLink = true
+		default:
 		}
 	}
-	for _, link := range c {
-		if err := link.ctx.Err(); err != nil && !link.isSynchronous {
+	for _, link := range c.customLinks {
+		if err := link.Err(); err != nil {
 			return err
 		}
+	}
+	if hasEndedLink {
+		return c.ctx.Err()
 	}
 	return nil
 }

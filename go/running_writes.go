@@ -32,7 +32,7 @@ type runningWrites struct {
 
 func (r *runningWrites) addWrite(ctx context.Context, id uint64) *runningWrite {
 	write := &runningWrite{id: id, contexts: buildContextChain(ctx)}
-	if len(write.contexts) > 0 {
+	if ctx.Done() != nil {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		write.element = r.writes.PushBack(write)

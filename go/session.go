@@ -135,7 +135,9 @@ func (s *session) startWrite(write *runningWrite, hasConflict bool) {
 	if write.contexts.getError() != nil {
 		s.cancelRequest(write.id)
 	}
-	s.submitMessage(0, startChildMessage("start", write.id).finishMessage())
+	start := startChildMessage("start", write.id)
+	start.writeFlag("is_barrier", write.contexts.isIncomplete)
+	s.submitMessage(0, start.finishMessage())
 }
 
 // cancelRequest makes the request id, or the call of its attempt, end as at its timeout.

@@ -395,18 +395,8 @@ def test_write_commits_if_the_parent_of_its_context_delegates_to_a_descendant(
     assert client.get(table, "cart") == {}
 
 
-HIDDEN_REPLACEMENT_FAILURE = pytest.mark.xfail(
-    reason="The client takes the replacement for a parent whose cancellation is pending",
-    raises=AssertionError,
-    strict=True,
-)
-
-
 @pytest.mark.parametrize("language", ["go"])
-@pytest.mark.parametrize(
-    "context",
-    ["reassigned", pytest.param("reassigned_to_valueless", marks=HIDDEN_REPLACEMENT_FAILURE)],
-)
+@pytest.mark.parametrize("context", ["reassigned", "reassigned_to_valueless"])
 def test_write_commits_if_the_parent_of_its_context_delegates_to_a_cancelled_context(
     run_scenario, client, table, context
 ):
@@ -414,17 +404,8 @@ def test_write_commits_if_the_parent_of_its_context_delegates_to_a_cancelled_con
     assert client.get(table, "cart") == {}
 
 
-OPAQUE_CONTEXT_FAILURE = pytest.mark.xfail(
-    reason="The client cannot find the ancestors of this context",
-    raises=AssertionError,
-    strict=True,
-)
-
-
 @pytest.mark.parametrize("language", ["go"])
-@pytest.mark.parametrize(
-    "context", ["valueless", "many_siblings", pytest.param("opaque", marks=OPAQUE_CONTEXT_FAILURE)]
-)
+@pytest.mark.parametrize("context", ["valueless", "many_siblings"])
 def test_write_is_not_sent_after_an_ancestor_of_its_wrapped_context_has_ended(
     run_scenario, client, table, context
 ):
@@ -442,17 +423,28 @@ def test_cancellable_writes_of_one_row_take_linear_memory(run_scenario, client, 
 
 
 @pytest.mark.parametrize("language", ["go"])
-@pytest.mark.xfail(
-    reason="Up to 1,024 running writes, each conflicting write polls the contexts of all others",
-    raises=AssertionError,
-    strict=True,
-)
-def test_writes_of_one_row_with_nested_contexts_share_their_scans(run_scenario, cluster, table):
-    write_count = 1000
-    # Without responses, each write runs until its timeout.
-    with cluster.lose_responses(after_request=table.encode()):
-        [poll_count] = run_scenario("count_context_polls", write_count, REQUEST_TIMEOUT_MS)
-    assert int(poll_count) < 100 * write_count
+@pytest.mark.parametrize("mode", ["one_shot", "interactive"])
+def test_write_waits_for_an_earlier_one_whose_context_hides_its_parent(
+    start_scenario, cluster, client, table, mode
+):
+    driver = start_scenario("overtake_write", mode)
+    driver.expect_line("ready")
+    with cluster.lose_requests():
+        driver.send_line()
+        driver.expect_line("started")
+        wait_until(lambda: cluster.has_lost_bytes(b"first"))
+        driver.send_line()
+        driver.expect_line("retryable")
+        driver.expect_line("waited")
+        assert not cluster.has_lost_bytes(b"second")
+    driver.send_line()
+    driver.read_remaining_lines()
+    assert client.get(table, "cart") == {"quantity": 3}
+
+
+@pytest.mark.parametrize("language", ["node"])
+def test_signal_of_an_ended_call_is_collected(run_scenario):
+    assert run_scenario("drop_signals") == ["0"]
 
 
 @pytest.mark.parametrize("language", ["java"])

@@ -1,5 +1,7 @@
 # A Go call with a live context was treated as cancelled
 
+Status: superseded by [hidden ancestors](../../decisions/hidden-go-ancestors.md), as far as it calls a case open.
+
 **Found by** a model tester of the clients, in the unreleased [search for a context's ancestors](wrapped-and-cyclic-contexts.md). A context derived from a request object that delegates to a field, as `gin.Context` does.
 After a middleware or a pool had replaced that field, a write failed with "the caller cancelled the call" although `ctx.Err()` was nil. A cleared field made another goroutine's write panic.
 

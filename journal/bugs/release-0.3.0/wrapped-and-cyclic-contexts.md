@@ -1,5 +1,7 @@
 # The search for a Go context's ancestors never ended, or ended too early
 
+Status: superseded by [hidden ancestors](../../decisions/hidden-go-ancestors.md), as far as it calls a case open.
+
 **Found by** a model tester of the clients, in [that search](parent-context-ended-before-its-child.md). With gin's `ContextWithFallback`, a write never returned, and the heap reached 500 MiB in 3 to 6 s.
 With a wrapper that takes its values from another context, 90 of 57,920 acknowledged writes were overwritten.
 

@@ -3,6 +3,8 @@
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import * as stampede from "stampede-client";
 import { type InteractiveTransaction, StampedeError, Transaction } from "stampede-client";
@@ -290,6 +292,23 @@ const scenarios: Record<string, () => Promise<void>> = {
     console.log(process.memoryUsage().heapUsed);
     await Promise.all(updates);
     console.log(commitCount);
+  },
+
+  /** Prints how many composite signals outlive their calls. */
+  async drop_signals() {
+    const shutdown = new AbortController();
+    const references = await Promise.all(
+      Array.from({ length: 100 }, async () => {
+        const signal = AbortSignal.any([shutdown.signal]);
+        await client.get(table, "absent", { signal });
+        return new WeakRef(signal);
+      }),
+    );
+    await setTimeout(10);
+    setFlagsFromString("--expose-gc");
+    (runInNewContext("gc") as () => void)();
+    console.log(references.filter((reference) => reference.deref()).length);
+    shutdown.abort();
   },
 
   async cancel_function() {

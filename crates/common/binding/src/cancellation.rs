@@ -28,6 +28,13 @@ impl Canceller {
         (Self::Query(Some(sender)), future)
     }
 
+    pub fn get_cancellation(&self) -> Option<&Cancellation> {
+        match self {
+            Self::Call(cancellation) => Some(cancellation),
+            Self::Query(_) => None,
+        }
+    }
+
     pub fn cancel_request(&mut self) {
         match self {
             Self::Call(cancellation) => cancellation.cancel_call(),

@@ -25,7 +25,10 @@
 //! `is_cancellable` on `execute` and `commit`. A write that has this flag, or that conflicts with a running one that
 //! has it, at once returns `{"has_conflict": BOOLEAN}`, which is not its response. The package sends `cancel` if the
 //! caller has cancelled this write, with a conflict also for every other cancelled write, and then `start`.
+//! If it cannot tell in time whether the write is cancelled, it sets `is_barrier` on `start`. The conflicting writes of
+//! later calls then wait until this one has ended.
 
+mod barriers;
 mod cancellation;
 mod methods;
 mod options;

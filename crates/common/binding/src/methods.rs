@@ -1,7 +1,7 @@
 //! What each method asks of the client.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -24,8 +24,8 @@ use crate::{RequestId, create_invalid_error, lock_mutex, parse_json};
 pub(crate) enum Resource {
     RunningRequest {
         canceller: Canceller,
-        /// The request is not sent until this is dropped.
-        start_guard: Option<oneshot::Sender<()>>,
+        /// The request is not sent until this is dropped, or has passed on whether it is a barrier.
+        start_guard: Option<oneshot::Sender<bool>>,
     },
     Attempt {
         attempt: Box<Attempt>,
@@ -67,6 +67,10 @@ pub(crate) struct PendingRequest {
     pub task: Task,
     pub row_writes: Vec<RowWrite>,
     pub is_cancellable: bool,
+    /// For a write, the time until its call ends.
+    pub remaining_time: Duration,
+    /// For a commit, the request that has begun its attempt.
+    pub attempt_id: Option<RequestId>,
 }
 
 /// Returns the request of `message`, or `None` if its response is empty and known at once. A read or a write takes
@@ -80,10 +84,12 @@ pub(crate) fn start_request(
         message.split_at(message.iter().position(|&byte| byte == b'\n').unwrap_or(message.len()));
     let header: Header = parse_json(header)?;
     let (is_cancellable, mut row_writes) = (header.is_cancellable, Vec::new());
+    let (mut remaining_time, mut attempt_id) = (Duration::ZERO, None);
     let task = match header.method {
         Method::Execute => {
             let (mut call, transaction) = (header.start_call(client), parse_transaction(body)?);
             row_writes.extend(iterate_row_writes(transaction.as_bytes()));
+            remaining_time = call.get_remaining_time();
             let canceller = Canceller::Call(call.get_cancellation().clone());
             let task = async move {
                 let commit = call.execute(&transaction).await?;
@@ -108,7 +114,7 @@ pub(crate) fn start_request(
             if let Some(Resource::RunningRequest { start_guard, .. }) =
                 lock_mutex(resources).get_mut(&header.parent_id)
             {
-                *start_guard = None;
+                start_guard.take().map(|guard| guard.send(header.is_barrier));
             }
             return Ok(None);
         }
@@ -134,6 +140,8 @@ pub(crate) fn start_request(
         Method::Commit => {
             let attempt;
             (attempt, row_writes) = take_attempt(resources, header.parent_id)?;
+            (remaining_time, attempt_id) =
+                (attempt.get_call().get_remaining_time(), Some(header.parent_id));
             start_step(attempt.get_cancellation().clone(), attempt.commit())
         }
         Method::Abort => {
@@ -161,7 +169,7 @@ pub(crate) fn start_request(
             start_read(async { Ok((response.await?, None)) })
         }
     };
-    Ok(Some(PendingRequest { task, row_writes, is_cancellable }))
+    Ok(Some(PendingRequest { task, row_writes, is_cancellable, remaining_time, attempt_id }))
 }
 
 async fn run_stateless_method(

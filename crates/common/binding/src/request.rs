@@ -74,6 +74,8 @@ pub(crate) struct Header {
     until_settled: bool,
     #[serde(default)]
     pub is_cancellable: bool,
+    #[serde(default)]
+    pub is_barrier: bool,
     /// For `abort`, the error of the function. For `write`, why the package could not encode the operation.
     pub error_message: Option<String>,
     error_code: Option<String>,

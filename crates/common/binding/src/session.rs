@@ -2,11 +2,13 @@
 
 use std::sync::{Arc, Mutex, Weak};
 
+use futures_util::future::OptionFuture;
 use stampede_client::machine::RunningWrites;
 use stampede_client::{Client, Error, ErrorCode};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::barriers::Barriers;
 use crate::methods::{Outcome, PendingRequest, Resource, Resources, start_request};
 use crate::options::JsonOptions;
 use crate::response::{IntegerFormat, Response};
@@ -23,6 +25,7 @@ pub(crate) struct RunningSession {
     resources: Resources,
     /// The requests with `is_cancellable`.
     running_writes: Mutex<RunningWrites>,
+    barriers: Barriers,
     format: IntegerFormat,
     deliver_response: Box<dyn Fn(RequestId, Vec<u8>) + Send + Sync>,
     /// The thread ends when this is dropped.
@@ -32,7 +35,13 @@ pub(crate) struct RunningSession {
 impl RunningSession {
     /// Runs `request`. If it waits for `start`, returns whether a running write conflicts with it.
     fn spawn_request(self: Arc<Self>, id: RequestId, request: PendingRequest) -> Option<bool> {
-        let PendingRequest { task: (canceller, future), row_writes, is_cancellable } = request;
+        let PendingRequest {
+            task: (canceller, future),
+            row_writes,
+            is_cancellable,
+            remaining_time,
+            attempt_id,
+        } = request;
         let mut running_writes = lock_mutex(&self.running_writes);
         let has_conflict = running_writes.iterate_conflicts(&row_writes).next().is_some();
         if is_cancellable {
@@ -41,12 +50,20 @@ impl RunningSession {
         drop(running_writes);
         let needs_start = is_cancellable && !row_writes.is_empty() || has_conflict;
         let (start_guard, start) = needs_start.then(oneshot::channel).unzip();
+        let cancellation = canceller.get_cancellation().filter(|_| has_conflict).cloned();
         lock_mutex(&self.resources).insert(id, Resource::RunningRequest { canceller, start_guard });
         self.runtime.clone().spawn(async move {
-            if let Some(start) = start {
-                _ = start.await;
+            let is_barrier = OptionFuture::from(start).await == Some(Ok(true));
+            let barrier = is_barrier.then(|| self.barriers.add_barrier(id, &row_writes));
+            if let Some(cancellation) = cancellation {
+                let first_id = attempt_id.unwrap_or(id);
+                self.barriers
+                    .wait_for_earlier(first_id, &row_writes, remaining_time, &cancellation)
+                    .await;
             }
-            self.finish_request(id, future.await);
+            let outcome = future.await;
+            drop(barrier);
+            self.finish_request(id, outcome);
         });
         needs_start.then_some(has_conflict)
     }
@@ -99,6 +116,7 @@ impl Session {
                 runtime: runtime.clone(),
                 resources: Resources::default(),
                 running_writes: Mutex::default(),
+                barriers: Barriers::default(),
                 format,
                 deliver_response: Box::new(deliver_response),
                 _thread_guard,

@@ -96,6 +96,18 @@ impl Call {
         }
     }
 
+    /// Returns the time until the call ends, with all of its resends.
+    pub fn get_remaining_time(&self) -> Duration {
+        self.policy
+            .as_ref()
+            .map_or_else(|| self.get_remaining_request_time(), |policy| policy.get_remaining_time())
+    }
+
+    fn get_remaining_request_time(&self) -> Duration {
+        self.get_request_timeout()
+            .saturating_sub(self.client.get_runtime().measure_elapsed(self.started_at))
+    }
+
     fn get_request_timeout(&self) -> Duration {
         self.options.timeout.unwrap_or(self.client.get_settings().timeout)
     }
@@ -232,8 +244,12 @@ impl Attempt {
 
     /// Returns the time after which this attempt can no longer commit.
     pub fn get_remaining_time(&self) -> Duration {
-        let elapsed = self.call.client.get_runtime().measure_elapsed(self.call.started_at);
-        self.call.get_request_timeout().saturating_sub(elapsed)
+        self.call.get_remaining_request_time()
+    }
+
+    /// Returns the call.
+    pub fn get_call(&self) -> &Call {
+        &self.call
     }
 
     /// Returns how long a binding waits for the function before it aborts the attempt with a transient error.

@@ -37,7 +37,7 @@ impl Cancellation {
     }
 
     /// Runs `future`, which commits nothing, until the call is cancelled.
-    pub(super) async fn run_until_cancelled<V>(
+    pub async fn run_until_cancelled<V>(
         &self,
         future: impl Future<Output = Result<V, Error>>,
     ) -> Result<V, Error> {

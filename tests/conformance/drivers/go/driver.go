@@ -47,7 +47,7 @@ func main() {
 		"overwrite_drafts":     overwriteDrafts,
 		"write_with_context":   writeWithContext,
 		"update_hot_row":       updateHotRow,
-		"count_context_polls":  countContextPolls,
+		"overtake_write":       overtakeWrite,
 		"cancel_function":      cancelFunction,
 		"read_stale_reference": readStaleReference,
 		"read_under_lock":      readUnderLock,
@@ -413,7 +413,6 @@ func writeWithContext() {
 		"cycle":                      inner,
 		"cycle_with_cancelled_child": outer,
 		"valueless":                  valuelessContext{child},
-		"opaque":                     opaqueContext{ctx, child.Done, child.Err},
 	}[argument]
 	if argument == "many_siblings" {
 		callContext = cancelParentOfMany()
@@ -453,31 +452,38 @@ func updateHotRow() {
 	fmt.Println(commitCount.Load())
 }
 
-// countingContext counts the calls of Err.
-type countingContext struct {
-	context.Context
-	pollCount *atomic.Int64
-}
-
-func (c countingContext) Err() error {
-	c.pollCount.Add(1)
-	return c.Context.Err()
-}
-
-// countContextPolls starts argument writes of one row with four nested contexts each, and prints how often the
-// client has polled the innermost ones.
-func countContextPolls() {
-	var pollCount atomic.Int64
-	runTasks(requireValue(strconv.Atoi(argument)), func(int) {
-		callContext := ctx
-		for depth := 0; depth < 4; depth++ {
-			child, cancel := context.WithCancel(callContext)
-			defer cancel()
-			callContext = child
+// overtakeWrite sends a write under an opaque context, whose request is lost, and cancels an ancestor of that context.
+// The next write of the row gives up before the cancellation has arrived, and is then repeated.
+func overtakeWrite() {
+	putCart := func(quantity int) stampede.Operation {
+		return stampede.Put{Table: table, Key: "cart", Row: stampede.Row{"quantity": quantity}}
+	}
+	requireValue(client.Execute(ctx, untilSettled, stampede.Delete{Table: table, Key: "absent"}))
+	scanTable()
+	parent, cancelParent := context.WithCancel(ctx)
+	delayed := delayedContext{parent, make(chan struct{})}
+	child, cancelChild := context.WithCancel(delayed)
+	defer cancelChild()
+	synchronizeWithSuite("ready")
+	runTasks(2, func(index int) {
+		if index == 0 {
+			_, _ = client.Execute(opaqueContext{ctx, child.Done, child.Err}, nil, putCart(1), stampede.Put{Table: table, Key: "first"})
+			return
 		}
-		_, _ = client.Execute(countingContext{callContext, &pollCount}, nil, stampede.Put{Table: table, Key: "cart"})
+		synchronizeWithSuite("started")
+		cancelParent()
+		writes, options := []stampede.Operation{putCart(2), stampede.Put{Table: table, Key: "second"}}, &stampede.Options{Timeout: time.Second / 2}
+		if argument == "one_shot" {
+			printOutcome(client.Execute(ctx, options, writes...))
+		} else {
+			printOutcome(client.Transact(ctx, options, func(transaction *stampede.Transaction) error {
+				return transaction.Write(writes...)
+			}))
+		}
+		synchronizeWithSuite("waited")
+		time.AfterFunc(time.Second/10, func() { close(delayed.done) })
+		requireValue(client.Execute(ctx, nil, putCart(3)))
 	})
-	fmt.Println(pollCount.Load())
 }
 
 func cancelFunction() {

@@ -18,6 +18,13 @@ impl RunningWrites {
             .flat_map(|row| self.ids_by_row.range((row, 0)..=(row, u64::MAX)).map(|&(_, id)| id))
     }
 
+    /// Returns the highest of those requests below `end_id`.
+    pub fn find_last_conflict(&self, rows: &[RowWrite], end_id: u64) -> Option<u64> {
+        (rows.iter().flat_map(|row| row.iterate_conflicts()))
+            .filter_map(|row| Some(self.ids_by_row.range((row, 0)..(row, end_id)).next_back()?.1))
+            .max()
+    }
+
     /// Records that the request `id` writes `rows`.
     pub fn add_request(&mut self, id: u64, rows: &[RowWrite]) {
         if !rows.is_empty() {
