@@ -322,8 +322,8 @@ fn scans_find_a_moving_row_exactly_once() {
 
 #[test]
 fn reads_take_no_locks_while_turns_are_longer_than_half_a_period() {
-    for (turn_ms, max_usual_count) in [(3, 45), (6, 55)] {
-        assert_for_most_seeds(8..17, |seed| {
+    for (turn_ms, max_first_count, max_median_count) in [(3, 45, 45), (6, 55, 50)] {
+        let mut counts = Vec::from_iter((8..17).map(|seed| {
             let mut options = Options::new(seed, 3);
             options.cpu.turn_cost = to_millis(turn_ms);
             let mut simulation = create_accounts(options);
@@ -337,8 +337,10 @@ fn reads_take_no_locks_while_turns_are_longer_than_half_a_period() {
             assert!(initial_count <= 15 * turn_ms, "{context}");
             assert_eq!(final_count, initial_count, "{context}, and later ones");
             assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{context}");
-            assert!(seed != 8 || initial_count <= 50, "{context}");
-            (initial_count <= max_usual_count).then_some(()).ok_or(context)
-        });
+            initial_count
+        }));
+        assert!(counts[0] <= max_first_count, "turn_ms={turn_ms}: {counts:?} repeated reads");
+        counts.sort_unstable();
+        assert!(counts[4] <= max_median_count, "turn_ms={turn_ms}: {counts:?} repeated reads");
     }
 }
