@@ -19,7 +19,13 @@ DRIVER_COMMANDS: dict[str, list[str | Path]] = {
     "rust": [DRIVER_DIRECTORY / "stampede-conformance"],
     "python": [sys.executable, DRIVER_DIRECTORY / "python/driver.py"],
     "node": ["node", DRIVER_DIRECTORY / "node/driver.mjs"],
-    "java": ["java", "--enable-native-access=ALL-UNNAMED", "-cp", f"{DRIVER_DIRECTORY}/java:{DRIVER_DIRECTORY}/java/*", "Driver"],
+    "java": [
+        "java",
+        "--enable-native-access=ALL-UNNAMED",
+        "-cp",
+        f"{DRIVER_DIRECTORY}/java:{DRIVER_DIRECTORY}/java/*",
+        "Driver",
+    ],
     "go": [DRIVER_DIRECTORY / "go/driver"],
 }
 CALLER_OFFSET, CLIENT_CALLERS = 7, (b"\x00", b"\x02")
