@@ -1,6 +1,6 @@
 # A failover beside a slow server
 
-Date: 2027-01-06. Area: replication and placement. Status: current.
+Date: 2027-01-06. Area: replication and placement. Status: superseded by [lasting-slowness](lasting-slowness.md), apart from the failover.
 
 Pings measure slowness, and a slow server gives up its roles.
 

@@ -18,7 +18,7 @@ use crate::id::{ClientGeneration, Incarnation, LogPosition, PartitionId, ServerI
 use crate::peer::GrowthLimit;
 use crate::routing::{Route, ServerInfo};
 use crate::time::Timestamp;
-use crate::wall_clock::ClockErrors;
+use crate::wall_clock::{ClockErrors, TimeQuery};
 
 /// A message to the planner, which runs on the primary of the system partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,8 +32,10 @@ pub enum PlannerMessage {
         /// The partitions whose primary it no longer is.
         resigned: Vec<PartitionId>,
     },
-    /// A worker of the server is repeatedly kept from running.
+    /// A worker of the server has almost stopped running.
     Stalling,
+    /// Asks for an [`AgentMessage::AgreedTime`] (R70). It needs cluster version 3.
+    QueryTime(TimeQuery),
 }
 
 /// A message to the agent of a worker.
@@ -61,6 +63,13 @@ pub enum AgentMessage {
     ClusterVersion(ClusterVersion),
     /// The backlogs of these feeds exceed their `max_bytes` in total. It needs cluster version 2.
     FullFeeds(Vec<FeedId>),
+    /// The answer to [`PlannerMessage::QueryTime`]. It needs cluster version 3.
+    AgreedTime {
+        /// The query that it answers.
+        query: TimeQuery,
+        /// The median of the wall clocks, in microseconds since 1970.
+        unix_us: i64,
+    },
 }
 
 /// Whether the cluster could lose any one server, and if not, one reason.
@@ -237,9 +246,9 @@ pub struct WorkerLoad {
     /// The mean time that a round trip to a peer spent in queues. It is zero on a fast network, and
     /// with little traffic.
     pub network_delay: Duration,
-    /// The delay that its pings to all peers share, beyond the distance and its own turns. It needs
-    /// no traffic.
-    pub ping_delay: Duration,
+    /// The delay that its machine adds to a message, apart from its work: the longer of the mean wait for its
+    /// stalls, and what its pings to all peers share beyond the distance.
+    pub own_delay: Duration,
     /// About the 95th percentile of the latency of its latest transactions, without their lock waits.
     pub commit_latency: Duration,
     /// Whether requests queue up. Cleared in a report if a move within the server will relieve it.

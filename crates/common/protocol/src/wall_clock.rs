@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::id::Incarnation;
 use crate::time::Timestamp;
 
 /// A lead of the commit clock from this on is a problem. Clients and skew cause less.
@@ -18,6 +19,17 @@ pub struct WallClockReading {
     pub correction_us: Option<i64>,
     /// The monotonic clock of its process.
     pub process_time: Timestamp,
+}
+
+/// A server's request for the planner's agreed time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimeQuery {
+    /// The process that asks.
+    pub incarnation: Incarnation,
+    /// Its monotonic clock.
+    pub sent_at: Timestamp,
+    /// Whether the previous answer has contradicted the clock of its host.
+    pub is_disputed: bool,
 }
 
 /// The errors of a server's clocks. Each field is 0 within its tolerance.

@@ -1,4 +1,19 @@
-//! The wall time that a worker uses: that of its host, unless the clocks of its peers contradict it (R70).
+//! The wall time that a worker uses: that of its host, unless the clocks of other servers contradict it (R70).
+//!
+//! The planner's worker takes the median of the clocks that it *samples* by pings, and the other workers follow that
+//! *reference*. Until they have one, and when it is outdated, each takes the median itself:
+//!
+//! - It samples the servers that share its partitions. While any of them disputes its clock, it also samples its
+//!   *panel*, which is all other servers, or [`MAX_PANEL_SIZE`] of them.
+//! - A sample is a range, from the ping to the pong. While the host is contradicted, the worker keeps the narrowest
+//!   range of the median until either clock steps, so a slower link does not restore the host.
+//! - A step of the median counts once most of the panel have confirmed it in a second round of pings, or most of those
+//!   that have chosen the time alone. A tie changes nothing.
+//! - A new process takes a peer's agreed time, or that of most of the panel, or after 2 s that of those that answer.
+//!   A slow first pong of a connection does not suffice.
+//! - Without recent samples a worker follows its host's drift but no step, and one without copies discards its time.
+//!
+//! Below cluster version 2, each host's clock is trusted, and below version 3 there is no reference.
 //!
 //! Each clock is held as an *offset*: its Unix time minus this worker's monotonic time, in microseconds. A step of
 //! a clock changes its offset, so a sample of a peer also exposes a later step of the host's clock.
@@ -6,6 +21,7 @@
 #[cfg(test)]
 mod cluster_tests;
 mod range;
+mod reference;
 #[cfg(test)]
 mod tests;
 
@@ -18,8 +34,12 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::wall_clock::{ClockErrors, WallClockReading};
 
 use self::range::OffsetRange;
+use self::reference::ReferenceState;
+pub use self::reference::TimeReference;
 use crate::Settings;
 
+/// The largest number of servers that a worker pings for their clocks alone.
+const MAX_PANEL_SIZE: usize = 16;
 /// The year 2200. A later clock counts as unset, because commit timestamps end in 2262.
 const MAX_UNIX_TIME: Duration = Duration::from_secs(7_258_118_400);
 /// The keepalive intervals for which a sample counts.
@@ -47,9 +67,7 @@ impl Sample {
     /// Returns the offsets that the peer's host can have, plus `correction_us`.
     fn get_range(&self, correction_us: i64) -> OffsetRange {
         let unix_us = self.reading.host_us.saturating_add(correction_us);
-        let [min_us, max_us] =
-            [self.received_at, self.sent_at].map(|time| unix_us.saturating_sub(time.0 as i64));
-        OffsetRange { min_us, max_us }
+        OffsetRange::from_reading(unix_us, self.sent_at, self.received_at)
     }
 
     /// Like [`Self::get_range`], for the peer's agreed time.
@@ -102,7 +120,7 @@ pub struct AgreedClock {
     /// When samples were last requested.
     request_time: Timestamp,
     /// Whether a sample has excluded the host's clock since then. The servers that share partitions with this worker
-    /// may be a minority of the cluster, so it then asks all.
+    /// may be a minority of the cluster, so it then asks its panel.
     is_disputed: bool,
     /// While the host's clock is contradicted: its offset, and the narrowest range that the samples have given the
     /// median since it has had that offset. The range outlasts them, so a slower link does not restore the host.
@@ -113,6 +131,20 @@ pub struct AgreedClock {
     has_requested_samples: bool,
     /// The consecutive samples that have contradicted the host's clock. A stall can cause one.
     contradiction_count: u32,
+    reference: ReferenceState,
+}
+
+/// Returns the panel of the server `own_id`. It is spread over `servers`, because adjacent ids may share a time
+/// source, and each server is in equally many panels.
+pub fn select_panel(
+    servers: impl Iterator<Item = ServerId> + Clone,
+    own_id: ServerId,
+) -> impl Iterator<Item = ServerId> {
+    let (later, earlier) =
+        (servers.clone().filter(|&id| id > own_id), servers.filter(|&id| id < own_id));
+    let others = Vec::from_iter(later.chain(earlier));
+    let panel_size = others.len().min(MAX_PANEL_SIZE);
+    (0..panel_size).map(move |index| others[index * others.len() / panel_size])
 }
 
 impl AgreedClock {
@@ -198,9 +230,12 @@ impl AgreedClock {
         is_due
     }
 
-    /// Returns whether all servers of the cluster should be pinged now, because a clock has stepped or is disputed.
+    /// Returns whether the [panel](select_panel) should be pinged now, because a clock has stepped or is disputed.
     #[inline]
     pub fn take_sample_request(&mut self, now: Timestamp, settings: &Settings) -> bool {
+        if self.reference.is_followed(now) {
+            return false;
+        }
         let offset_us = self.get_host_offset(now);
         if is_far(offset_us, self.sampled_offset_us, settings) {
             self.sampled_offset_us = offset_us;
@@ -232,14 +267,30 @@ impl AgreedClock {
         self.samples.retain(|sample| sample.server != server && is_recent(sample, now, settings));
         self.samples.push(sample);
         self.sample_expiry = now + get_sample_lifetime(settings);
-        let missing_count = server_count.saturating_sub(self.samples.len() + 1);
+        if self.reference.is_followed(now) {
+            return;
+        }
+        let panel_size = server_count.saturating_sub(1).min(MAX_PANEL_SIZE);
+        let missing_count = panel_size.saturating_sub(self.samples.len());
         self.is_provisional |= !self.has_agreement() && reading.correction_us.is_none();
         self.is_provisional &= missing_count > self.samples.len();
         let median = match self.agreement {
             Some(old) => Some(self.update_median(old.median_us, missing_count, now, settings)),
             None => self.choose_first_median(missing_count, now, settings),
         };
-        let Some((median_us, range)) = median else { return };
+        if let Some(median) = median {
+            self.adopt_median(median, now, settings);
+        }
+    }
+
+    /// Makes `median_us`, which lies in `range`, the agreed offset.
+    fn adopt_median(
+        &mut self,
+        (median_us, range): (i64, OffsetRange),
+        now: Timestamp,
+        settings: &Settings,
+    ) {
+        let host_us = self.get_host_offset(now);
         let is_contradicted = is_far(host_us, median_us, settings);
         self.contradiction = is_contradicted.then_some((host_us, range));
         let fallback_us = match self.agreement {
@@ -292,11 +343,7 @@ impl AgreedClock {
         settings: &Settings,
     ) -> (i64, OffsetRange) {
         let host_us = self.get_host_offset(now);
-        let old_range = self
-            .contradiction
-            .filter(|&(offset_us, _)| !is_far(offset_us, host_us, settings))
-            .map_or(OffsetRange::UNBOUNDED, |(_, range)| range);
-        let old = (old_us, old_range);
+        let old = (old_us, self.get_contradicting_range(host_us, settings));
         let median = compute_median(self.samples.iter(), 0, host_us, old, settings);
         if !is_far(median.0, old_us, settings) {
             self.step_time = None;
@@ -373,6 +420,13 @@ impl AgreedClock {
         }
         self.needs_samples |= is_first_sample;
         None
+    }
+
+    /// Returns the range that has contradicted the host's offset `host_us`, or else one without bounds.
+    fn get_contradicting_range(&self, host_us: i64, settings: &Settings) -> OffsetRange {
+        self.contradiction
+            .filter(|&(offset_us, _)| !is_far(offset_us, host_us, settings))
+            .map_or(OffsetRange::UNBOUNDED, |(_, range)| range)
     }
 
     fn is_host_contradicted(&self) -> bool {

@@ -19,7 +19,7 @@ mod settings;
 mod transaction_metrics;
 mod turn;
 
-pub use agreed_clock::AgreedClock;
+pub use agreed_clock::{AgreedClock, TimeReference, select_panel};
 pub use byte_queue::ByteQueue;
 pub use coverage_marks::CoverageMarks;
 pub use cuts::{CutBarrier, CutInput, CutStatus, MAX_CUT_PERIOD, MIN_CUT_PERIOD, SharedCuts};

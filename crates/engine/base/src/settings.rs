@@ -6,6 +6,7 @@ pub use stampede_pacing::SendSettings;
 use stampede_protocol::cluster_version::VersionRange;
 use stampede_protocol::handshake::Durability;
 use stampede_protocol::idempotency::DEFAULT_KEY_RETENTION;
+use stampede_protocol::time::Timestamp;
 
 /// The progress timeout, in failure timeouts.
 const PROGRESS_TIMEOUT_FACTOR: u32 = 3;
@@ -173,6 +174,12 @@ impl Settings {
     /// Returns how long a worker of a live server may answer nothing, for example in one turn.
     pub fn get_progress_timeout(&self) -> Duration {
         self.failure_timeout * PROGRESS_TIMEOUT_FACTOR
+    }
+
+    /// Returns when an idle worker repeats what it last sent at `last_time`. All such messages share one tick, and so
+    /// one packet to each peer.
+    pub fn compute_keepalive_time(&self, last_time: Timestamp) -> Timestamp {
+        (last_time + self.retransmit_interval).round_up(self.keepalive_interval)
     }
 
     /// Checks the relations on which progress depends.

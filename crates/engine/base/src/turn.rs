@@ -14,7 +14,7 @@ use stampede_protocol::wall_clock::{ClockErrors, MAX_COMMIT_CLOCK_LEAD, WallCloc
 
 use crate::{
     AgreedClock, CoverageMarks, CutStatus, Fetches, LifetimeClock, MIN_CUT_PERIOD, MemoryShare,
-    Pressure, RateSample, Resources, Settings, SharedCuts, TransactionMetrics,
+    Pressure, RateSample, Resources, Settings, SharedCuts, TimeReference, TransactionMetrics,
 };
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
@@ -129,6 +129,12 @@ impl Turn {
         );
         let sample = RateSample { sent_at, received_at: self.now, peer_time: reading.process_time };
         self.lifetime_clock.record_sample(member, sample, &self.settings);
+        self.advance_time(self.now);
+    }
+
+    /// Follows the planner's time in `reference`.
+    pub fn follow_time_reference(&mut self, reference: TimeReference) {
+        self.agreed_clock.follow_reference(reference, self.now, &self.settings);
         self.advance_time(self.now);
     }
 

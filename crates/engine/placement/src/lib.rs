@@ -26,7 +26,6 @@ pub use balancer::{
     BUSY_FRACTION, FULL_BUSY_FRACTION, Spreader, WorkerMove, is_hot, is_slow_under_load,
 };
 pub use planner::{Planner, PlannerOutput};
-pub use slow_servers::{DEMOTED_SHARE_DIVISOR, STALL_REPORT_INTERVAL};
 
 /// The client generation of a new cluster.
 pub const FIRST_CLIENT_GENERATION: ClientGeneration = ClientGeneration(1);

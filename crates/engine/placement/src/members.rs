@@ -158,8 +158,8 @@ impl<'a> Members<'a> {
             && self.is_zone_allowed(removed, target)
     }
 
-    /// Like [`Self::choose_target`], for a member that is lost or draining. A slow server takes the copy
-    /// if no other one can.
+    /// Like [`Self::choose_target`], for a member that is lost or draining. A server that accepts no
+    /// connection takes the copy if no other one can.
     pub fn choose_required_target(self, removed: ServerId) -> Option<ServerId> {
         let Cluster { now, repair_delay, .. } = *self.cluster;
         let successor = self.find_successor(removed);

@@ -16,7 +16,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_transport::ClientHandle;
 
 use crate::balancer::Balancer;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, REPORT_TIMEOUT};
 use crate::feed_limits::FeedLimits;
 use crate::moves::MoveDriver;
 use crate::record::{Record, ServerMode};
@@ -49,6 +49,7 @@ pub struct Planner {
     feed_limits: FeedLimits,
     requests: OperatorRequests,
     table_requests: TableRequests,
+    last_tick: Timestamp,
     next_tick: Timestamp,
     next_generation_at: Timestamp,
     /// The servers that this planner has not announced itself to.
@@ -75,6 +76,7 @@ impl Planner {
             feed_limits: FeedLimits::default(),
             requests: OperatorRequests::new(member.server),
             table_requests: TableRequests::default(),
+            last_tick: *now,
             next_tick: *now,
             next_generation_at: *now + settings.client_generation_period,
             unannounced: Vec::new(),
@@ -132,6 +134,7 @@ impl Planner {
         match message {
             PlannerMessage::Report(report) => self.handle_report(*report),
             PlannerMessage::Stalling => slow_servers::record_stalling(&mut self.cluster, sender),
+            PlannerMessage::QueryTime(_) => {}
             PlannerMessage::Changes { partitions, resigned } => {
                 reports::record_resignations(&mut self.cluster, sender, &resigned);
                 partitions.iter().for_each(|report| self.handle_partition_report(report));
@@ -260,7 +263,11 @@ impl Planner {
         self.requests.check_warm_up(cluster, moves);
         cluster.log_outages();
         moves.check_moves(cluster);
-        slow_servers::demote_slow_servers(cluster, || scanner.resume_scan());
+        // The reports say nothing about a time in which the planner did not run.
+        let elapsed = (*now - std::mem::replace(&mut self.last_tick, *now)).min(REPORT_TIMEOUT);
+        if slow_servers::update_demotions(cluster, elapsed) {
+            scanner.resume_scan();
+        }
         if self.requests.is_warm {
             self.requests.retry_upgrade_requests(cluster, moves);
             scanner.run_step(cluster, moves);

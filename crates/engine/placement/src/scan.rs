@@ -156,9 +156,8 @@ impl Scanner {
         let mut replacement =
             plan_required_replacement(members).or_else(|| plan_pinned_copy(members));
         if replacement.is_none() && is_optional_move_allowed {
-            replacement = (self.plan_relief_by_size(members))
-                .or_else(|| plan_evacuation(members))
-                .or_else(|| plan_zone_correction(members));
+            replacement =
+                (self.plan_relief_by_size(members)).or_else(|| plan_zone_correction(members));
         }
         if replacement.is_none() && is_optional_move_allowed && is_cold {
             replacement = plan_even_copy(members, shares);
@@ -302,14 +301,6 @@ fn plan_memory_relief(
     })
 }
 
-/// Moves a follower off a very slow server.
-fn plan_evacuation(members: Members) -> Option<PlannedMove> {
-    let mut followers = members.iterate_others(members.partition.route.primary?);
-    let removed =
-        followers.find(|follower| follower.slowness.is_evacuated(members.cluster.now))?.info.id;
-    Some(create_replacement(MoveReason::Rebalance, removed, members.choose_target(removed)?))
-}
-
 /// Moves a copy out of a zone that got too many while another zone was lost.
 fn plan_zone_correction(members: Members) -> Option<PlannedMove> {
     if members.cluster.zone_limit == REPLICA_COUNT {
@@ -339,7 +330,8 @@ fn plan_even_copy(members: Members, shares: &Shares) -> Option<PlannedMove> {
                 && target.totals.weight < target.even_weight
                 && (target.is_filling || is_overfilled(source))
                 && (partition.route.primary != Some(removed)
-                    || is_role_spread(members, source, target, shares))
+                    || !target.slowness.is_slow()
+                        && is_role_spread(members, source, target, shares))
                 && members.can_replace(removed, target)
                 && is_within_peer_limit()
         };
@@ -424,7 +416,7 @@ fn find_returning_primary(cluster: &Cluster, id: PartitionId) -> Option<ServerId
     let server = cluster.servers.get(&preferred)?;
     let is_ready = server.is_usable(now)
         && now - server.up_since >= STABLE_UPTIME
-        && (placement.is_pinned || !server.is_saturated() && !server.slowness.is_slow(now))
+        && (placement.is_pinned || !server.is_saturated() && !server.slowness.is_slow())
         && partition.get_report(now)?.current.contains(&preferred);
     is_ready.then_some(preferred)
 }

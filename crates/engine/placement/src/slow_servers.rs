@@ -1,161 +1,143 @@
-//! Takes the primary roles from a server that works, but far more slowly than the others.
+//! Takes the primary roles from a server that works, but far more slowly than the others for a minute.
+//! Only one that suddenly almost stops running loses them at once, as it would by a failure.
 //!
 //! Every transaction that involves a primary waits for it, whereas a quorum does not wait for the
-//! slower follower.
+//! slower follower. So a demoted server keeps its copies. See `journal/decisions/lasting-slowness.md`.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stampede_protocol::id::{PartitionId, ServerId};
 
-use crate::cluster::{Cluster, Server};
+use crate::balancer::BUSY_FRACTION;
+use crate::cluster::{Cluster, Server, Speed};
 use crate::members::Members;
 use crate::record::ServerMode;
 
-/// A server is slow if the delay of its pings exceeds both this multiple of the median server's, and
-/// that median plus [`MIN_EXCESS_DELAY`].
-const MEDIAN_FACTOR: u32 = 2;
-const MIN_EXCESS_DELAY: Duration = Duration::from_millis(5);
+/// A server is slow if its delay exceeds both this multiple of the median server's, and [`MIN_SLOW_DELAY`].
+const MEDIAN_FACTOR: u32 = 4;
+const MIN_SLOW_DELAY: Duration = Duration::from_millis(50);
 /// Fewer delays have no meaningful median.
 const MIN_COMPARED_COUNT: usize = 3;
-/// Load causes delay too, so a server is not judged if its work rate exceeds both this multiple of
-/// the median server's, and [`NEGLIGIBLE_WORK_RATE`].
+/// A server with a lower work rate delays nobody.
+const MIN_WORK_RATE: f32 = 1.0;
+/// Load causes delay too, so a server is left to the balancer if its work rate exceeds this multiple
+/// of the median server's.
 const MAX_LOAD_FACTOR: f32 = 10.0;
-const NEGLIGIBLE_WORK_RATE: f32 = 100.0;
-/// It must stay slow for this long, which takes two reports.
-const CONFIRMATION_DELAY: Duration = Duration::from_millis(1500);
-/// Without its roles a server seems to recover, so they return only after a time, which doubles
-/// whenever it is demoted again soon.
-const MIN_DEMOTION_DURATION: Duration = Duration::from_secs(60);
-const MAX_DEMOTION_DURATION: Duration = Duration::from_secs(1000);
-/// One server in this many may be demoted. A smaller cluster may demote one, which keeps its copies:
-/// the cause of its delay may be an overload, and the others would get a third more replication.
-pub const DEMOTED_SHARE_DIVISOR: usize = 5;
-/// At that limit, a demotion ends in favor of another once its server has not been slow for its
-/// duration divided by this. Two servers that are slow only with roles thus alternate ever more rarely.
-const RECOVERY_DURATION_DIVISOR: u32 = 6;
-/// The shortest time between two reports of a worker that it stalls.
-pub const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// How long such a report counts.
-const STALL_REPORT_LIFETIME: Duration = Duration::from_secs(3);
+/// One server in this many may be demoted, or one of a smaller cluster. More slow servers suggest a
+/// common cause, which no demotion removes.
+const DEMOTED_SHARE_DIVISOR: usize = 5;
+
 /// The time in which other servers report their stalls, if those have a common cause.
 const STALL_CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
+/// How long such a report counts.
+const STALL_REPORT_LIFETIME: Duration = Duration::from_secs(3);
+
+/// The values with which each running server is compared.
+struct Thresholds {
+    slow_delay: Duration,
+    max_work_rate: f32,
+}
+
+impl Thresholds {
+    fn compute_from_medians(cluster: &Cluster) -> Option<Self> {
+        let running = cluster.servers.values().filter(|server| !server.is_down(cluster.now));
+        let (mut delays, mut rates): (Vec<_>, Vec<_>) =
+            running.map(|server| (get_own_delay(server), sum_work_rates(server))).unzip();
+        let count = delays.len();
+        (count >= MIN_COMPARED_COUNT).then(|| Self {
+            slow_delay: MIN_SLOW_DELAY
+                .max(MEDIAN_FACTOR * *delays.select_nth_unstable((count - 1) / 2).1),
+            max_work_rate: MAX_LOAD_FACTOR
+                * *rates.select_nth_unstable_by(count / 2, f32::total_cmp).1,
+        })
+    }
+
+    fn classify_server(&self, cluster: &Cluster, server: &Server) -> Speed {
+        let delay = get_own_delay(server);
+        if delay <= self.slow_delay / 2 || server.is_down(cluster.now) {
+            Speed::Prompt
+        } else if delay > self.slow_delay
+            && (MIN_WORK_RATE..=self.max_work_rate).contains(&sum_work_rates(server))
+            && !has_only_busier_peers(cluster, server)
+        {
+            Speed::Slow
+        } else {
+            Speed::Inconclusive
+        }
+    }
+}
+
+fn get_own_delay(server: &Server) -> Duration {
+    server.workers.iter().map(|worker| worker.own_delay).max().unwrap_or_default()
+}
+
+fn sum_work_rates(server: &Server) -> f32 {
+    server.workers.iter().map(|worker| worker.work_rate).sum()
+}
+
+/// Returns whether every pong that `server` receives has waited for the turns of a busier responder.
+/// Its roles would make those peers busier still.
+fn has_only_busier_peers(cluster: &Cluster, server: &Server) -> bool {
+    let get_busy_fraction = |server: &Server| {
+        server.workers.iter().map(|worker| worker.busy_fraction).fold(0.0, f32::max)
+    };
+    let min_busy_fraction = get_busy_fraction(server).max(BUSY_FRACTION);
+    let peers = server.totals.shared_counts.keys().filter(|&&id| id != server.info.id);
+    (peers.filter_map(|id| cluster.servers.get(id)))
+        .all(|peer| peer.is_down(cluster.now) || get_busy_fraction(peer) >= min_busy_fraction)
+}
 
 pub(crate) fn record_stalling(cluster: &mut Cluster, id: ServerId) {
     if let Some(server) = cluster.servers.get_mut(&id) {
-        server.slowness.stall_period.get_or_insert((cluster.now, cluster.now)).1 = cluster.now;
+        server.slowness.stall_report_time.get_or_insert(cluster.now);
     }
 }
 
 /// Forgets outdated reports of stalls. Returns the servers that stall, unless over `max_count` do.
 fn find_stalling_servers(cluster: &mut Cluster, max_count: usize) -> Vec<ServerId> {
-    let now = cluster.now;
-    let mut stalling = Vec::new();
+    let mut ages = Vec::new();
     for (&id, server) in &mut cluster.servers {
-        let period = &mut server.slowness.stall_period;
-        period.take_if(|(_, last)| now - *last >= STALL_REPORT_LIFETIME);
-        stalling.extend(period.map(|(first, _)| (id, now - first)));
+        let report_time = &mut server.slowness.stall_report_time;
+        report_time.take_if(|time| cluster.now - *time >= STALL_REPORT_LIFETIME);
+        ages.extend(report_time.map(|time| (id, cluster.now - time)));
     }
-    let is_exception = stalling.len() <= max_count;
-    stalling.retain(|&(_, duration)| is_exception && duration >= STALL_CONFIRMATION_DELAY);
-    stalling.into_iter().map(|(id, _)| id).collect()
+    // A report counts only at first, or the last of many would count once the others have expired.
+    let is_exception = ages.len() <= max_count;
+    ages.retain(|&(_, age)| {
+        is_exception && (STALL_CONFIRMATION_DELAY..STALL_REPORT_LIFETIME / 3).contains(&age)
+    });
+    ages.into_iter().map(|(id, _)| id).collect()
 }
 
-fn get_ping_delay(server: &Server) -> Duration {
-    server.workers.iter().map(|worker| worker.ping_delay).max().unwrap_or_default()
-}
-
-fn has_network_delay(server: &Server) -> bool {
-    server.workers.iter().any(|worker| !worker.network_delay.is_zero())
-}
-
-fn get_work_rate(server: &Server) -> f32 {
-    server.workers.iter().map(|worker| worker.work_rate).sum()
-}
-
-/// Returns the slow ones of `servers`, each with its delay.
-fn find_slow_servers(servers: &[&Server]) -> BTreeMap<ServerId, Duration> {
-    let ping_delays = servers.iter().map(|&server| (server, get_ping_delay(server)));
-    let outliers = find_outliers(ping_delays.collect());
-    if outliers.is_empty() {
-        return BTreeMap::new();
-    }
-    let mut work_rates: Vec<_> = servers.iter().map(|server| get_work_rate(server)).collect();
-    let (_, median_rate, _) = work_rates.select_nth_unstable_by(servers.len() / 2, f32::total_cmp);
-    let max_rate = (MAX_LOAD_FACTOR * *median_rate).max(NEGLIGIBLE_WORK_RATE);
-    let comparable = outliers.into_iter().filter(|(server, _)| get_work_rate(server) <= max_rate);
-    comparable.map(|(server, delay)| (server.info.id, delay)).collect()
-}
-
-/// Keeps the `delays` that are far above their median.
-fn find_outliers(mut delays: Vec<(&Server, Duration)>) -> Vec<(&Server, Duration)> {
-    if delays.len() < MIN_COMPARED_COUNT {
-        return Vec::new();
-    }
-    let median_index = (delays.len() - 1) / 2;
-    let (_, &mut (_, median), _) = delays.select_nth_unstable_by_key(median_index, |item| item.1);
-    let limit = (median * MEDIAN_FACTOR).max(median + MIN_EXCESS_DELAY);
-    delays.retain(|&(_, delay)| delay > limit);
-    delays
-}
-
-/// Compares the servers' delays, and demotes the slowest outliers.
-pub(crate) fn demote_slow_servers(cluster: &mut Cluster, mut handle_demotion: impl FnMut()) {
-    let now = cluster.now;
-    let running: Vec<_> = cluster.servers.values().filter(|s| !s.is_down(now)).collect();
-    let active = cluster.servers.values().filter(|s| s.mode == ServerMode::Active);
-    let active_count = active.count();
+/// Counts the servers' reported delays for `duration`, and demotes or restores them. Returns whether it did.
+pub(crate) fn update_demotions(cluster: &mut Cluster, duration: Duration) -> bool {
+    let Some(thresholds) = Thresholds::compute_from_medians(cluster) else { return false };
+    let servers = cluster.servers.values();
+    let active_count = servers.clone().filter(|server| server.mode == ServerMode::Active).count();
     let max_count = (active_count / DEMOTED_SHARE_DIVISOR).max(1);
-    // If packets queue at every server, the longest queue may only show the link that an overload fills
-    // first. A small cluster has no capacity to spare for that server's roles.
-    let is_congested = active_count < DEMOTED_SHARE_DIVISOR
-        && running.iter().all(|server| has_network_delay(server));
-    let slow = if is_congested { BTreeMap::new() } else { find_slow_servers(&running) };
+    let mut demoted_count = servers.clone().filter(|server| server.slowness.is_demoted).count();
+    let speeds = Vec::from_iter(servers.map(|server| thresholds.classify_server(cluster, server)));
     let stalling = find_stalling_servers(cluster, max_count);
-    let mut confirmed = Vec::new();
-    for (&id, server) in &mut cluster.servers {
-        let slow_since = server.slowness.slow_since.take().unwrap_or(now);
-        server.slowness.delay = slow.get(&id).copied().unwrap_or_default();
-        server.slowness.slow_since = slow.contains_key(&id).then_some(slow_since);
-        server.slowness.can_evacuate = active_count >= DEMOTED_SHARE_DIVISOR;
-        if slow.contains_key(&id) || server.slowness.stall_period.is_some() {
-            server.slowness.last_slow_at = now;
+    let mut has_changed = false;
+    for (server, speed) in cluster.servers.values_mut().zip(speeds) {
+        let (id, is_demoted) = (server.info.id, server.slowness.is_demoted);
+        let is_stalling = !is_demoted && stalling.contains(&id);
+        if !server.slowness.record_speed(speed, duration) && !is_stalling {
+            continue;
         }
-        let is_confirmed = stalling.contains(&id)
-            || slow.contains_key(&id) && now - slow_since >= CONFIRMATION_DELAY;
-        if is_confirmed && !server.slowness.is_demoted(now) {
-            confirmed.push((id, server.slowness.delay));
+        if is_demoted {
+            tracing::info!(server = %id, "restoring a demoted server");
+            demoted_count -= 1;
+        } else if demoted_count < max_count {
+            tracing::warn!(server = %id, delay = ?get_own_delay(server), is_stalling, "demoting a slow server");
+            demoted_count += 1;
+        } else {
+            continue;
         }
+        server.slowness.set_demoted(!is_demoted);
+        has_changed = true;
     }
-    confirmed.sort_by_key(|&(_, delay)| std::cmp::Reverse(delay));
-    let demoted_count = cluster.servers.values().filter(|s| s.slowness.is_demoted(now)).count();
-    for (index, (id, delay)) in confirmed.into_iter().enumerate() {
-        if demoted_count + index >= max_count && !end_obsolete_demotion(cluster) {
-            break;
-        }
-        let slowness = &mut cluster.get_server_mut(id).slowness;
-        let is_repeat = now - slowness.demoted_until < slowness.demotion_duration;
-        let duration = match is_repeat {
-            true => (2 * slowness.demotion_duration).min(MAX_DEMOTION_DURATION),
-            false => MIN_DEMOTION_DURATION,
-        };
-        (slowness.demoted_until, slowness.demotion_duration) = (now + duration, duration);
-        let is_stalling = stalling.contains(&id);
-        tracing::warn!(server = %id, ?delay, is_stalling, ?duration, "demoting a slow server");
-        handle_demotion();
-    }
-}
-
-/// Ends the demotion of a server that has recovered or failed. Returns whether there is one.
-fn end_obsolete_demotion(cluster: &mut Cluster) -> bool {
-    let now = cluster.now;
-    let obsolete =
-        cluster.servers.values_mut().map(|server| &mut server.slowness).find(|slowness| {
-            slowness.is_demoted(now)
-                && now - slowness.last_slow_at
-                    >= slowness.demotion_duration / RECOVERY_DURATION_DIVISOR
-        });
-    obsolete.map(|slowness| slowness.demoted_until = now).is_some()
+    has_changed
 }
 
 /// Returns a member to take the role of `id` if its primary is demoted. An operator's choice of
@@ -167,7 +149,7 @@ pub(crate) fn choose_substitute_primary(
     let partition = cluster.get_partition(id);
     let primary = cluster.servers.get(&partition.route.primary?)?;
     let is_fixed = partition.placement.is_manual || partition.placement.is_pinned;
-    if !primary.slowness.is_demoted(cluster.now) || is_fixed {
+    if !primary.slowness.is_demoted || is_fixed {
         return None;
     }
     let able =

@@ -40,9 +40,7 @@ pub(crate) fn take_snapshot(
             snapshot.clock_errors.extend(server.clock_errors.map(|errors| (info.id, errors)));
             snapshot.record_suspicions(info.id, &server.suspected_servers);
             snapshot.diagnostics.insert(info.id, server.diagnostics.clone());
-            snapshot
-                .demoted_servers
-                .extend(server.slowness.is_demoted(cluster.now).then_some(info.id));
+            snapshot.demoted_servers.extend(server.slowness.is_demoted.then_some(info.id));
             snapshot.hot_rows.extend_from_slice(&server.hot_rows);
             snapshot.in_doubt_rows.extend_from_slice(&server.in_doubt_rows);
         } else if cluster.now - server.load_advanced_at < REPORT_TIMEOUT {

@@ -571,6 +571,7 @@ impl Consensus {
         copy: &mut LocalCopy,
         context: &mut Context<'_>,
     ) {
+        self.timer.record_epoch_end(copy);
         copy.set_hard_state(HardState { epoch, vote, ..copy.hard_state }, context);
         self.timer.is_vote_unsynced = false;
         self.timer.defer_campaign(&copy.log, context);
@@ -742,7 +743,7 @@ fn has_prompt_quorum(copy: &LocalCopy, View { peers, .. }: View<'_>) -> bool {
 fn is_vote_in_flight(copy: &LocalCopy, view: View<'_>) -> bool {
     let Some(candidate) = copy.hard_state.vote else { return false };
     let settings = &view.turn.settings;
-    let round_trip = view.peers.compute_round_trip(candidate.server).min(settings.failure_timeout);
+    let round_trip = view.peers.estimate_round_trip(candidate.server);
     candidate != view.turn.member
         && view.peers.is_live(candidate)
         && copy.log.get_last_position().epoch < copy.get_epoch()

@@ -231,7 +231,7 @@ impl LocalCopy {
     /// suspicion, and its readers consult the failure detector themselves.
     pub(crate) fn publish_route(&self, primary: ServerId, context: &mut Context<'_>) {
         let route = self.create_route(Some(primary), context.get_view());
-        context.cluster.publish_route(self.get_partition(), &route);
+        context.cluster.publish_route(self.get_partition(), &route, context.turn.now);
     }
 
     /// Replaces the hard state, and writes it to disk.

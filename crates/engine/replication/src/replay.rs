@@ -156,7 +156,7 @@ impl ReplicaReplay {
                 version: LogPosition { epoch, index: 0 },
                 ..copy.create_route(None, context.get_view())
             };
-            context.cluster.publish_route(partition, &route);
+            context.cluster.publish_route(partition, &route, context.turn.now);
         }
     }
 }

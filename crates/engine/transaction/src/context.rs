@@ -108,15 +108,6 @@ impl Context<'_> {
         self.service.select_history(self.history).open_view(self.primary.get_state(), timestamp)
     }
 
-    /// Returns the time after which an unanswered message to the primary of `partition` is repeated.
-    /// A repetition cannot pass the first copy on a congested connection, and would lengthen its queue.
-    pub fn compute_retry_interval(&self, partition: PartitionId) -> Duration {
-        let Messenger { view, peers, .. } = &self.messenger;
-        let server = view.locate_primary(partition, peers, self.now);
-        let delay = server.map_or(Duration::ZERO, |id| peers.get_last_pong_delay(id, self.now));
-        self.policies.timeouts.get_retry_interval().max(delay)
-    }
-
     pub fn record_mark(&mut self, mark: Mark) {
         self.messenger.turn.record_mark(mark);
     }

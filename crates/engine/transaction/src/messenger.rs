@@ -11,7 +11,7 @@ use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
 use stampede_protocol::peer::Relay;
 use stampede_protocol::routing::Route;
-use stampede_protocol::time::CommitTimestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DeclineReason, TransactionResponse};
 use stampede_replication::{Delivery, PrimaryHandle};
 use stampede_transport::{ClusterView, Destination, FailureDetector, Outbox};
@@ -155,6 +155,11 @@ impl<'a> Messenger<'a> {
     pub(crate) fn locate_primary(&self, partition: PartitionId, attempt: AttemptId) -> Address {
         let server = self.view.locate_primary(partition, self.peers, self.turn.now);
         Address { partition, server, attempt }
+    }
+
+    /// See [`ClusterView::check_path`].
+    pub(crate) fn check_path(&mut self, partition: PartitionId, send_time: Timestamp) -> bool {
+        self.view.check_path(partition, send_time, self.peers, self.turn)
     }
 
     /// Reports that the server of `address` has not answered.

@@ -1,9 +1,15 @@
 //! The timeouts of commit messages, and the schedule of one that is repeated until it is answered.
+//!
+//! A message is repeated at the *retry interval* only while it may have been lost: after a reset, a suspicion or a
+//! change of its partition's route, or if it went through a relay. On an intact path it waits for the *fallback
+//! interval*, which doubles. See `journal/decisions/resends.md`.
 
 use std::time::Duration;
 
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
+use crate::context::Context;
 use crate::{MIN_CHECKED_AGE, TICK_PERIOD};
 
 /// Longer than a commit takes in a healthy cluster.
@@ -20,6 +26,10 @@ pub(crate) const MAX_ADAPTIVE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The retry interval as a multiple of the mean vote latency.
 const LATENCY_FACTOR: u64 = 8;
+/// The first fallback interval as a multiple of the mean vote latency.
+const FALLBACK_LATENCY_FACTOR: u64 = 32;
+/// The limit of the fallback interval.
+const MAX_FALLBACK_INTERVAL: Duration = Duration::from_secs(1);
 /// The age from which a tick checks work, as a multiple of the mean vote latency. Most work ends sooner.
 const CHECKED_AGE_FACTOR: u64 = 5;
 /// The limit of that age.
@@ -60,6 +70,13 @@ impl TimeoutEstimator {
             .clamp(MIN_RETRY_INTERVAL.as_micros() as u64, MAX_ADAPTIVE_INTERVAL.as_micros() as u64)
     }
 
+    /// Returns the time after which a message on an intact path is repeated, if its first copy is `age` old.
+    pub fn get_fallback_interval(&self, age: Duration) -> Duration {
+        Duration::from_micros(self.latency_sum_us * FALLBACK_LATENCY_FACTOR / LATENCY_SAMPLE_COUNT)
+            .max(age)
+            .clamp(MIN_RETRY_INTERVAL, MAX_FALLBACK_INTERVAL)
+    }
+
     /// Returns the age below which a tick skips work. If a worker that has fallen behind checked all
     /// of its work, it would fall further behind.
     pub fn get_checked_age(&self) -> Duration {
@@ -79,18 +96,20 @@ impl TimeoutEstimator {
     }
 }
 
-/// Repeats at the retry interval throughout a failover, and more slowly during a long outage.
+/// Expires at the retry interval throughout a failover, and more slowly during a long outage.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RetryTimer {
     start: Timestamp,
-    /// When the message was last sent.
+    /// When the timer last expired.
     last_time: Timestamp,
+    /// When the message was last sent.
+    send_time: Timestamp,
 }
 
 impl RetryTimer {
     #[inline]
     pub fn new(now: Timestamp) -> Self {
-        Self { start: now, last_time: now }
+        Self { start: now, last_time: now, send_time: now }
     }
 
     #[inline]
@@ -109,7 +128,20 @@ impl RetryTimer {
             && waited >= (self.get_age(self.last_time) / 16).min(MAX_RETRY_INTERVAL)
     }
 
-    /// Returns whether the message is due, and if so schedules the next one.
+    /// Records that the message leaves at `now`.
+    pub fn record_send(&mut self, now: Timestamp) {
+        self.send_time = now;
+    }
+
+    /// Returns whether the message for the primary of `partition` may have been lost, or its fallback is due.
+    pub fn needs_resend(&self, context: &mut Context, partition: PartitionId) -> bool {
+        let elapsed = context.now - self.send_time;
+        !context.messenger.check_path(partition, self.send_time)
+            || elapsed
+                >= context.policies.timeouts.get_fallback_interval(self.get_age(self.send_time))
+    }
+
+    /// Returns whether the timer has expired, and if so restarts it.
     pub fn poll_due(&mut self, now: Timestamp, retry_interval: Duration) -> bool {
         let is_due = self.is_due(now, retry_interval);
         if is_due {

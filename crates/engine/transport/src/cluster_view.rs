@@ -39,6 +39,8 @@ pub struct ClusterView {
     pub has_format_3_segments: bool,
     /// The peers that are at their memory or disk limit.
     pub limits: PeerLimits,
+    /// When the cached route of each partition last changed.
+    route_change_times: Vec<Timestamp>,
     /// The routes that the other workers of this server have yet to learn.
     published_routes: Vec<(PartitionId, Route)>,
 }
@@ -57,6 +59,7 @@ impl ClusterView {
             voting_resumes_at: Timestamp::default(),
             has_format_3_segments: false,
             limits: PeerLimits::default(),
+            route_change_times: Vec::new(),
             published_routes: Vec::new(),
         }
     }
@@ -126,8 +129,26 @@ impl ClusterView {
             .or_else(find_outsider)
     }
 
-    /// Reports that `server` left a message for `partition` unanswered. Unless the failure detector
-    /// knows better, [`Self::locate_primary`] avoids that server until it answers a ping.
+    /// Returns whether a message that left for the primary of `partition` at `send_time`, and its answer, can only
+    /// be late: since then the route has not changed, and the direct link has not failed. TCP loses nothing on
+    /// such a path. Only a probe detects the silent failure of an unwatched server, so this starts one if necessary.
+    pub fn check_path(
+        &self,
+        partition: PartitionId,
+        send_time: Timestamp,
+        peers: &mut FailureDetector,
+        turn: &Turn,
+    ) -> bool {
+        let Some(primary) = self.routing.get_route(partition).and_then(|route| route.primary)
+        else {
+            return false;
+        };
+        peers.probe_silent_peer(primary, turn.now, &turn.settings);
+        self.route_change_times.get(partition.to_index()).is_none_or(|&time| time < send_time)
+            && peers.is_link_intact_since(primary, send_time)
+    }
+
+    /// Reports that `server` left a message for `partition` unanswered, and probes it.
     pub fn report_timeout(
         &self,
         partition: PartitionId,
@@ -136,15 +157,13 @@ impl ClusterView {
         now: Timestamp,
     ) {
         tracing::trace!(%partition, %server, "no answer");
-        let route = self.routing.get_route(partition);
-        let is_primary = route.is_some_and(|route| route.primary == Some(server));
-        let is_known = peers.is_known(server);
-        if !is_known {
-            peers.suspect_peer(server, now);
-        }
         peers.probe_peer(server, now);
-        // Probing the replicas one after another would take a failure timeout for each.
-        if let Some(route) = route.filter(|_| is_known || !is_primary) {
+        // After a failure of the primary, probing the replicas in turn would take a failure timeout for each.
+        if let Some(route) = self.routing.get_route(partition)
+            && route
+                .primary
+                .is_none_or(|primary| primary != server || peers.is_unreachable(primary))
+        {
             route.replicas.iter().for_each(|&replica| peers.probe_peer(replica, now));
         }
     }
@@ -160,9 +179,19 @@ impl ClusterView {
         })
     }
 
-    /// Caches `route` in every worker of this server, unless a newer one is cached.
-    pub fn publish_route(&mut self, partition: PartitionId, route: &Route) {
-        if self.routing.update_route(partition, route) {
+    /// Caches `route`, unless a newer one is cached. Returns whether it did.
+    pub fn update_route(&mut self, partition: PartitionId, route: &Route, now: Timestamp) -> bool {
+        let is_newer = self.routing.update_route(partition, route);
+        if is_newer {
+            self.route_change_times.resize(self.routing.routes.len(), Timestamp::default());
+            self.route_change_times[partition.to_index()] = now;
+        }
+        is_newer
+    }
+
+    /// Like [`Self::update_route`], for every worker of this server.
+    pub fn publish_route(&mut self, partition: PartitionId, route: &Route, now: Timestamp) {
+        if self.update_route(partition, route, now) {
             self.published_routes.push((partition, route.clone()));
         }
     }

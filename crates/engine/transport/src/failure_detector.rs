@@ -2,14 +2,14 @@
 //!
 //! The servers that share partitions with the worker are *watched*: any frame or
 //! [heartbeat](crate::heartbeats) shows that they are alive, and pings measure how slow they are. Any
-//! other server is only *probed* when it leaves a message unanswered, until its first pong, so that
-//! the pings of a slow cluster do not grow with its size.
+//! other server is only *probed* when it leaves a message unanswered and sends nothing else, until its
+//! first pong, so that the pings of a slow cluster do not grow with its size.
 //!
 //! | State | Evidence | Effect |
 //! |---|---|---|
 //! | Bypassed | Any sign of a failed link | Messages between primaries take another path |
 //! | Lagging | It answers, but far later than another peer | Also, a quorum of others may take its primary roles |
-//! | Suspected | It is silent, or answers nothing | Also, it counts for no quorum |
+//! | Suspected | It is silent, its worker sends nothing, or it hears nothing | Also, it counts for no quorum |
 
 mod peer;
 #[cfg(test)]
@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stampede_base::Settings;
+use stampede_mutation::is_mutated;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::{Heartbeat, PeerMessage};
@@ -36,6 +37,9 @@ const WATCH_DURATION: Duration = Duration::from_secs(10);
 const FULL_RATE_PROBE_COUNT: usize = 8;
 const MAX_PROBE_BACKOFF: Duration = Duration::from_secs(2);
 
+/// A peer in doubt is pinged again after the age of its oldest unanswered ping divided by this.
+const PING_BACKOFF_DIVISOR: u32 = 8;
+
 /// The delay of pings from which a server is slow.
 pub const SLOW_PING_DELAY: Duration = Duration::from_millis(30);
 
@@ -52,8 +56,10 @@ pub struct FailureDetector {
     has_changed: bool,
     ping_delay: Duration,
     queueing_delay: Duration,
-    /// The time that is added between two pings to an unwatched server.
+    /// The shortest time between two probes of an unwatched server. It grows with the known ones.
     probe_backoff: Duration,
+    /// The time that is added between the pings of one probe. It grows with the unanswered probes.
+    repetition_backoff: Duration,
 }
 
 impl FailureDetector {
@@ -71,6 +77,7 @@ impl FailureDetector {
             ping_delay,
             queueing_delay: Duration::ZERO,
             probe_backoff: Duration::ZERO,
+            repetition_backoff: Duration::ZERO,
         }
     }
 
@@ -101,6 +108,23 @@ impl FailureDetector {
         }
     }
 
+    /// Like [`Self::probe_peer`], unless `server` is watched, or recent frames show that it runs.
+    pub fn probe_silent_peer(&mut self, server: ServerId, now: Timestamp, settings: &Settings) {
+        if self.peers.get(&server).is_none_or(|peer| {
+            !peer.is_watched(now) && now - peer.last_heard >= settings.failure_timeout / 2
+        }) {
+            self.probe_peer(server, now);
+        }
+    }
+
+    /// Returns whether nothing suggests that a frame to or from `server` was lost after `time`.
+    #[inline]
+    pub fn is_link_intact_since(&self, server: ServerId, time: Timestamp) -> bool {
+        self.peers
+            .get(&server)
+            .is_none_or(|peer| !peer.is_unreachable() && peer.recovered_at <= time)
+    }
+
     /// Returns `None` for this worker's own server.
     fn start_monitoring(&mut self, server: ServerId, now: Timestamp) -> Option<&mut Peer> {
         if server == self.member.server {
@@ -124,11 +148,6 @@ impl FailureDetector {
     /// Returns whether any server [is watched](Self::is_watched).
     pub fn has_watched_peer(&self, now: Timestamp) -> bool {
         self.peers.values().any(|peer| now < peer.watched_until)
-    }
-
-    /// Returns whether `server` was watched or probed in the last few seconds.
-    pub fn is_known(&self, server: ServerId) -> bool {
-        self.peers.contains_key(&server)
     }
 
     /// Returns whether `server` is monitored and unresponsive.
@@ -205,6 +224,7 @@ impl FailureDetector {
     pub fn record_silence_report(&mut self, server: ServerId, now: Timestamp, settings: &Settings) {
         self.bypass_peer(server, now);
         if let Some(peer) = self.peers.get_mut(&server) {
+            peer.has_reported_silence = true;
             let silence_start = now - settings.failure_timeout;
             peer.awaited_since = Some(peer.awaited_since.unwrap_or(now).min(silence_start));
         }
@@ -235,7 +255,7 @@ impl FailureDetector {
     #[inline]
     pub fn record_frame(&mut self, member: Member, now: Timestamp) {
         let Some(peer) = self.peers.get_mut(&member.server) else { return };
-        (peer.last_heard, peer.unanswered_ping_count) = (now, 0);
+        (peer.last_heard, peer.last_frame, peer.unanswered_ping_count) = (now, now, 0);
         let previous = peer.incarnation.replace(member.incarnation);
         if previous != Some(member.incarnation) {
             peer.is_stopping = false;
@@ -248,7 +268,7 @@ impl FailureDetector {
         self.record_frame(member, now);
         if let Some(peer) = self.peers.get_mut(&member.server) {
             (peer.last_answer, peer.awaited_since) = (now, None);
-            (peer.is_probed, peer.is_bypassed) = (false, false);
+            (peer.is_probed, peer.is_bypassed, peer.has_reported_silence) = (false, false, false);
             if std::mem::take(&mut peer.is_suspected) {
                 (self.has_changed, peer.recovered_at) = (true, now);
             }
@@ -277,6 +297,9 @@ impl FailureDetector {
         let Some(peer) = self.peers.get_mut(&member.server) else { return };
         peer.ping_times.retain(|&time| time > sent_at && time >= peer.recovered_at);
         peer.awaited_since = peer.ping_times.first().copied();
+        if !is_mutated("timeouts-ignore-round-trip") {
+            peer.last_round_trip = now - sent_at;
+        }
         if sent_at >= peer.recovered_at {
             peer.round_trips.record_sample(now - sent_at);
             peer.record_pong_delay(peer.compute_delay(sent_at, now), now);
@@ -299,6 +322,12 @@ impl FailureDetector {
     /// Returns the usual round trip to `server`, or zero if none was measured.
     pub fn compute_round_trip(&self, server: ServerId) -> Duration {
         self.peers.get(&server).map_or(Duration::ZERO, |peer| peer.round_trips.compute_median())
+    }
+
+    /// Returns the round trip to `server` that a timeout must allow for. It follows a rise at once.
+    pub fn estimate_round_trip(&self, server: ServerId) -> Duration {
+        let last_round_trip = self.peers.get(&server).map(|peer| peer.last_round_trip);
+        self.compute_round_trip(server).max(last_round_trip.unwrap_or_default())
     }
 
     /// Returns how long the last ping to `server` and its pong have queued, or zero unless that server
@@ -395,11 +424,12 @@ impl FailureDetector {
             let silence = now - peer.last_heard;
             // A ping leaves at the end of its turn, so only a second one proves that the peer had time
             // to answer.
-            let is_silent = silence >= settings.failure_timeout && peer.unanswered_ping_count > 1;
-            let unanswered_time = now - peer.awaited_since.unwrap_or(now).max(peer.last_answer);
-            if !peer.is_suspected
-                && (is_silent || unanswered_time >= settings.get_progress_timeout())
-            {
+            let is_silent =
+                silence >= peer.compute_silence_timeout(settings) && peer.unanswered_ping_count > 1;
+            let unanswered_time =
+                now - peer.awaited_since.unwrap_or(now).max(peer.get_last_progress());
+            let progress_timeout = settings.get_progress_timeout().max(2 * peer.last_round_trip);
+            if !peer.is_suspected && (is_silent || unanswered_time >= progress_timeout) {
                 tracing::info!(%server, ?silence, ?unanswered_time, "suspecting server");
                 (peer.is_suspected, self.has_changed) = (true, true);
             }
@@ -456,18 +486,21 @@ impl FailureDetector {
             let is_in_doubt = peer.is_suspected
                 || peer.is_bypassed
                 || !peer.has_heartbeats && now - peer.last_heard >= settings.failure_timeout / 2;
-            let interval = if !peer.is_watched(now) {
-                settings.failure_timeout / 2 + self.probe_backoff
+            let backoff = peer.awaited_since.map_or(Duration::ZERO, |time| {
+                ((now - time) / PING_BACKOFF_DIVISOR).min(settings.keepalive_interval)
+            });
+            let due_time = if !peer.is_watched(now) {
+                peer.last_ping + backoff.max(settings.failure_timeout / 2) + self.repetition_backoff
             } else if is_in_doubt || sampled == Some(server) || peer.needs_first_sample() {
-                Duration::ZERO
+                peer.last_ping + backoff
             } else if self.deadline.min(now) - peer.last_write < settings.ping_interval
                 || peer.last_pong_delay >= SLOW_PING_DELAY
             {
-                settings.failure_timeout
+                peer.last_ping + settings.failure_timeout
             } else {
-                settings.keepalive_interval
+                peer.compute_idle_ping_time(settings)
             };
-            if now - peer.last_ping >= interval {
+            if now >= due_time {
                 peer.record_ping(now);
                 write_ping(self.worker_index, server, now, outbox);
             }
@@ -483,14 +516,11 @@ impl FailureDetector {
             let is_quiet = peer.has_heartbeats
                 && !peer.is_unreachable()
                 && peer.awaited_since.is_none_or(|time| time == now);
-            let due_time = if is_quiet {
-                peer.last_ping + settings.keepalive_interval
-            } else {
-                self.next_check
-            };
+            let due_time =
+                if is_quiet { peer.compute_idle_ping_time(settings) } else { self.next_check };
             self.deadline = self.deadline.min(due_time);
             // The followers of a silent primary then suspect it together, and the first pre-vote wins.
-            let suspicion_time = peer.last_heard + settings.failure_timeout;
+            let suspicion_time = peer.last_heard + peer.compute_silence_timeout(settings);
             if !is_quiet && suspicion_time > now {
                 self.deadline = self.deadline.min(suspicion_time);
             }
@@ -507,10 +537,13 @@ impl FailureDetector {
 
     fn update_delays(&mut self, now: Timestamp, settings: &Settings) {
         let watched = self.peers.values().filter(|peer| now < peer.watched_until);
-        let probed_count = self.peers.len() - watched.clone().count();
-        self.probe_backoff = (settings.failure_timeout / 2
-            * (probed_count / FULL_RATE_PROBE_COUNT) as u32)
-            .min(MAX_PROBE_BACKOFF);
+        let unwatched = self.peers.values().filter(|peer| !peer.is_watched(now));
+        let counts =
+            [unwatched.clone().count(), unwatched.filter(|peer| peer.is_monitored(now)).count()];
+        [self.probe_backoff, self.repetition_backoff] = counts.map(|count| {
+            (settings.failure_timeout / 2 * (count / FULL_RATE_PROBE_COUNT) as u32)
+                .min(MAX_PROBE_BACKOFF)
+        });
         // The samples of a suspected peer are outdated, and would hide a later delay. The delay to a
         // single responsive peer may have its cause at either end.
         let has_several_responsive = watched.clone().filter(|peer| !peer.is_suspected).count() > 1;

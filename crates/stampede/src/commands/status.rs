@@ -148,7 +148,7 @@ fn format_servers(status: &ClusterStatus) -> Option<String> {
         [
             server.id.to_string(),
             server.zone.escape_debug().to_string(),
-            server.state.to_string(),
+            format!("{}{}", server.state, if server.is_demoted { ", demoted" } else { "" }),
             server.address.clone(),
             server.primary_count.to_string(),
             server.replica_count.to_string(),

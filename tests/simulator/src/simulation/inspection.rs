@@ -60,6 +60,11 @@ impl Simulation {
         self.servers[get_index(server)].iterate_workers()
     }
 
+    /// Returns the number of packets that all servers and clients have sent.
+    pub fn count_packets(&self) -> u64 {
+        self.io.network.packet_count
+    }
+
     /// Returns the counters of the log of `server`, if it is running.
     pub fn get_log_metrics(&self, server: ServerId) -> Option<LogMetrics> {
         self.get_process(server).map(Process::get_log_metrics)

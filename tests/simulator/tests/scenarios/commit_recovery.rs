@@ -1,6 +1,7 @@
 //! Failures and stray messages in the middle of a multi-partition commit.
 
 mod delays;
+mod resends;
 
 use std::cell::Cell;
 use std::rc::Rc;

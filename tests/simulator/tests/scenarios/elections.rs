@@ -1,5 +1,7 @@
 //! Who votes and who campaigns while members change or restart (R3 to R6).
 
+mod long_delays;
+
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 

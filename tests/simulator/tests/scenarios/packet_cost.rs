@@ -145,8 +145,9 @@ fn servers_have_one_connection_apart_from_those_of_replication() {
     let result = measure_sale(sale, |_| {});
     let (pair_count, replication_count) = (12 * 11 / 2, 12 * 4);
     assert_eq!(result.failed_count, 0);
-    // Both ends may dial at once, and the simulator keeps both connections.
-    assert!(result.peer_connection_count <= 2 * (pair_count + replication_count), "{result:?}");
+    // Both ends may dial at once, and the simulator keeps both connections. Only one end dials for heartbeats.
+    let max_count = 2 * (pair_count + replication_count) + pair_count;
+    assert!(result.peer_connection_count <= max_count, "{result:?}");
 }
 
 #[test]

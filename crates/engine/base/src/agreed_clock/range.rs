@@ -1,6 +1,7 @@
 //! The offsets that a clock, or most of several clocks, can have.
 
 use smallvec::SmallVec;
+use stampede_protocol::time::Timestamp;
 
 use super::is_far;
 use crate::Settings;
@@ -17,6 +18,13 @@ impl OffsetRange {
 
     pub fn from_offset(offset_us: i64) -> Self {
         Self { min_us: offset_us, max_us: offset_us }
+    }
+
+    /// Returns the offsets of a clock that has shown `unix_us` between `sent_at` and `received_at`.
+    pub fn from_reading(unix_us: i64, sent_at: Timestamp, received_at: Timestamp) -> Self {
+        let [min_us, max_us] =
+            [received_at, sent_at].map(|time| unix_us.saturating_sub(time.0 as i64));
+        Self { min_us, max_us }
     }
 
     /// Returns the range that the median of `ranges`, which must not be empty, can have. A tie spans both sides.

@@ -101,7 +101,8 @@ impl<'a> Plan<'a> {
         for id in self.list_hot_partitions(source, |partition| partition.was_handed_over_for_load) {
             let members = Members::new(self.cluster, id);
             let servers = self.cluster.servers.values();
-            let others = servers.filter(|server| members.can_add_server(server));
+            let others = servers
+                .filter(|server| members.can_add_server(server) && !server.slowness.is_slow());
             if let Some(remaining_bytes) =
                 budget_bytes.checked_sub(members.partition.load.byte_count)
                 && self.try_transfer(id, source, iterate_workers(others))

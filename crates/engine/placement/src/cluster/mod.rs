@@ -20,6 +20,7 @@ use stampede_protocol::time::Timestamp;
 
 pub(crate) use self::partition::Partition;
 pub(crate) use self::server::Server;
+pub(crate) use self::slowness::Speed;
 use crate::FIRST_CLIENT_GENERATION;
 use crate::record::{ClusterRecord, Outage, Record, ServerMode, Subject};
 

@@ -138,7 +138,7 @@ impl Server {
 
     /// Returns whether an automatic move may give it a primary role.
     pub fn can_take_role(&self, now: Timestamp) -> bool {
-        self.is_usable(now) && !self.slowness.is_slow(now)
+        self.is_usable(now) && !self.slowness.is_slow()
     }
 
     /// Returns whether it is up, and neither leaving nor avoided.
@@ -168,13 +168,10 @@ impl Server {
 
     /// Returns whether an automatic move may give it a copy.
     pub fn can_take_copy(&self, now: Timestamp) -> bool {
-        self.can_take_required_copy(now)
-            && !self.slowness.is_slow(now)
-            && self.accepts_connections()
+        self.can_take_required_copy(now) && self.accepts_connections()
     }
 
-    /// Like [`Self::can_take_copy`], for a lost or drained copy, which a slow or unreachable server
-    /// may take too.
+    /// Like [`Self::can_take_copy`], for a lost or drained copy, which an unreachable server may take too.
     pub fn can_take_required_copy(&self, now: Timestamp) -> bool {
         self.is_usable(now) && !self.is_out_of_memory()
     }

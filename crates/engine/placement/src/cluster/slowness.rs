@@ -1,45 +1,62 @@
-//! Whether a server is slow, and what follows from that.
+//! Whether a server is demoted, and the history of its delay that decides that.
 
 use std::time::Duration;
 
 use stampede_protocol::time::Timestamp;
 
-/// While its delay is this high, a demoted server gives up its copies too. After another member's
-/// failure, each round of the election and of every commit would wait for it.
-const MIN_EVACUATION_DELAY: Duration = Duration::from_millis(50);
+/// A server is demoted once it has been slow for this long.
+const DEMOTION_DELAY: Duration = Duration::from_secs(60);
+/// Without its roles a server may only seem to have recovered, so it must be prompt for this long.
+const RESTORATION_DELAY: Duration = Duration::from_secs(300);
+/// Time that contradicts a change counts this many times against it, so a change needs its condition
+/// for over three quarters of the time.
+const CONTRADICTION_WEIGHT: u32 = 3;
+
+/// How the current delay of a server compares with the threshold of slowness.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Speed {
+    /// It is at most half of the threshold.
+    Prompt,
+    /// It is between the other two, or load or a lack of load makes it meaningless.
+    Inconclusive,
+    /// It is above the threshold.
+    Slow,
+}
 
 /// What the planner has concluded about the speed of one server.
 #[derive(Default)]
 pub(crate) struct Slowness {
-    pub slow_since: Option<Timestamp>,
-    /// Zero unless it is slow.
-    pub delay: Duration,
-    /// The first and the last of its consecutive reports of stalls.
-    pub stall_period: Option<(Timestamp, Timestamp)>,
-    /// When it last had a delay or a current report of stalls.
-    pub last_slow_at: Timestamp,
-    /// Whether the cluster has enough other servers for the load of its copies.
-    pub can_evacuate: bool,
-    pub demoted_until: Timestamp,
-    pub demotion_duration: Duration,
+    /// Whether it gives up its primary roles.
+    pub is_demoted: bool,
+    /// The time that counts toward a change of `is_demoted`.
+    progress: Duration,
+    /// When it reported that it had almost stopped running, if that is recent.
+    pub stall_report_time: Option<Timestamp>,
     /// How often it was asked to take the role of a demoted server.
     pub substitution_count: u64,
 }
 
 impl Slowness {
+    /// Records that the server has had `speed` for `duration`. Returns whether `is_demoted` should change.
+    pub fn record_speed(&mut self, speed: Speed, duration: Duration) -> bool {
+        let (expected_speed, delay) = match self.is_demoted {
+            true => (Speed::Prompt, RESTORATION_DELAY),
+            false => (Speed::Slow, DEMOTION_DELAY),
+        };
+        self.progress = match speed == expected_speed {
+            true => (self.progress + duration).min(delay),
+            false => self.progress.saturating_sub(duration * CONTRADICTION_WEIGHT),
+        };
+        self.progress == delay
+    }
+
+    pub fn set_demoted(&mut self, is_demoted: bool) {
+        (self.is_demoted, self.progress) = (is_demoted, Duration::ZERO);
+    }
+
     /// Returns whether it gets no further primary role. A new planner thus returns none to a server
-    /// that its predecessor had demoted.
-    pub fn is_slow(&self, now: Timestamp) -> bool {
-        self.is_demoted(now) || self.slow_since.is_some()
-    }
-
-    /// Returns whether its copies move to other servers.
-    pub fn is_evacuated(&self, now: Timestamp) -> bool {
-        self.can_evacuate && self.is_demoted(now) && self.delay >= MIN_EVACUATION_DELAY
-    }
-
-    /// Returns whether it gives up its primary roles.
-    pub fn is_demoted(&self, now: Timestamp) -> bool {
-        now < self.demoted_until
+    /// that its predecessor had demoted, while that is slow.
+    pub fn is_slow(&self) -> bool {
+        self.is_demoted || !self.progress.is_zero()
     }
 }

@@ -14,15 +14,17 @@ use crate::{Context, LocalCopy, View};
 /// Slow timers expire on multiples of this period, so that they share wake-ups.
 pub const TIMER_PERIOD: Duration = Duration::from_millis(25);
 /// The number of campaigns after which the interval between them doubles.
-const CAMPAIGNS_PER_DOUBLING: u32 = 4;
+const CAMPAIGNS_PER_DOUBLING: u16 = 4;
 /// The number of times that the interval doubles.
-const MAX_DOUBLING_COUNT: u32 = 5;
+const MAX_DOUBLING_COUNT: u16 = 5;
 /// The number of campaigns that may pass before a slow voter's answer arrives: about 300 ms.
-const SLOW_CAMPAIGN_COUNT: u32 = 10;
+const SLOW_CAMPAIGN_COUNT: u16 = 10;
 /// How many campaign intervals a candidate waits for real votes, or a voter for that candidate.
 const VOTE_TIMEOUT_FACTOR: u32 = 8;
+/// The number of times that the vote timeout doubles.
+const MAX_VOTE_DOUBLING_COUNT: u8 = 5;
 /// The number of failed campaigns after which a replica suspects that it was removed.
-const CAMPAIGNS_BEFORE_QUERY: u32 = 8;
+const CAMPAIGNS_BEFORE_QUERY: u16 = 8;
 
 /// The timer of a follower or a candidate.
 pub struct ElectionTimer {
@@ -30,7 +32,9 @@ pub struct ElectionTimer {
     /// When the replica last was a primary or heard from one.
     pub last_primary_contact: Timestamp,
     /// The number of campaigns since the replica last had a primary.
-    campaign_count: u32,
+    campaign_count: u16,
+    /// The number of consecutive epochs in which the replica has seen no commit.
+    failed_epoch_count: u8,
     /// The number of votes that were refused in those campaigns.
     refusal_count: u8,
     /// Bit `n` is set if a voter had a primary `n` campaigns ago.
@@ -59,6 +63,7 @@ impl ElectionTimer {
             deadline,
             last_primary_contact: now,
             campaign_count: 0,
+            failed_epoch_count: 0,
             refusal_count: 0,
             primary_reports: 0,
             is_vote_unsynced: false,
@@ -80,6 +85,13 @@ impl ElectionTimer {
     /// Records that the partition has a primary.
     pub fn end_campaigns(&mut self) {
         (self.campaign_count, self.refusal_count, self.primary_reports) = (0, 0, 0);
+    }
+
+    /// Records that the current epoch of `copy` ends.
+    pub fn record_epoch_end(&mut self, copy: &LocalCopy) {
+        let has_commit = copy.log.get_commit_position().epoch == copy.get_epoch();
+        self.failed_epoch_count =
+            if has_commit { 0 } else { self.failed_epoch_count.saturating_add(1) };
     }
 
     /// Records the refusal of a voter, and whether it `has_primary`.
@@ -107,20 +119,23 @@ impl ElectionTimer {
 
     /// Counts a campaign, and expires when the next is due.
     pub fn record_campaign(&mut self, turn: &mut Turn) {
-        self.campaign_count += 1;
+        // The count keeps changing, because it selects the receiver of a membership query.
+        self.campaign_count = self.campaign_count.checked_add(1).unwrap_or(u16::MAX / 2);
         self.primary_reports <<= 1;
         self.deadline = turn.now + self.draw_campaign_interval(turn);
     }
 
     /// Gives a candidate time to collect its votes. A timeout below the round trip to a slow voter
-    /// would discard each of its votes.
+    /// would discard each of its votes, and its voter would depose each winner. The measured round trip
+    /// may be too short, so the timeout doubles with each failed epoch after the first.
     pub fn wait_for_votes(&mut self, log: &ReplicatedLog, context: &mut Context<'_>) {
         let Context { turn, peers, .. } = context;
         let responsive = log.iterate_servers().filter(|&server| !peers.is_unreachable(server));
-        let round_trip = responsive.map(|server| peers.compute_round_trip(server)).max();
-        let timeout = turn.settings.campaign_interval * VOTE_TIMEOUT_FACTOR
-            + round_trip.unwrap_or_default().min(turn.settings.failure_timeout);
-        self.deadline = turn.now + turn.add_jitter(timeout);
+        let round_trip = responsive.map(|server| peers.estimate_round_trip(server)).max();
+        let timeout =
+            turn.settings.campaign_interval * VOTE_TIMEOUT_FACTOR + round_trip.unwrap_or_default();
+        let doubling_count = self.failed_epoch_count.saturating_sub(1).min(MAX_VOTE_DOUBLING_COUNT);
+        self.deadline = turn.now + turn.add_jitter(timeout * (1 << doubling_count));
     }
 
     /// Gives the election of a new epoch time to finish.
@@ -132,7 +147,7 @@ impl ElectionTimer {
     /// Returns whether the voters keep refusing, or even a slow one would have answered.
     pub fn is_campaign_failing(&self, log: &ReplicatedLog) -> bool {
         log.has_copy()
-            && (u32::from(self.refusal_count) >= CAMPAIGNS_PER_DOUBLING
+            && (u16::from(self.refusal_count) >= CAMPAIGNS_PER_DOUBLING
                 || self.campaign_count >= SLOW_CAMPAIGN_COUNT)
     }
 

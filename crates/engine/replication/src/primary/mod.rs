@@ -127,7 +127,7 @@ impl Primary {
         // server may be cut off.
         route.version.index = LogIndex::MAX;
         route.replicas.sort_by_key(|&server| server == context.turn.member.server);
-        context.cluster.publish_route(partition, &route);
+        context.cluster.publish_route(partition, &route, context.turn.now);
     }
 
     /// Returns whether the primary has not paused for a handover.

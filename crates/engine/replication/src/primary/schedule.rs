@@ -14,6 +14,9 @@ const DEFERRED_ROUND_DELAY: Duration = Duration::from_millis(10);
 const FREQUENT_ROUND_INTERVAL: Duration = Duration::from_millis(25);
 const ROUNDS_PER_SAMPLE: u64 = 8;
 
+/// A worker that is less busy than this sends all of its keepalives in one turn.
+const MAX_IDLE_BUSY_FRACTION: f32 = 0.1;
+
 /// The rounds and the timers of one primary.
 pub struct RoundSchedule {
     /// The last round that was started.
@@ -110,11 +113,21 @@ impl RoundSchedule {
         let settings = &turn.settings;
         let interval =
             if is_settled { settings.keepalive_interval } else { settings.retransmit_interval };
-        if turn.now - self.last_round_time >= interval {
+        // The keepalives and pings of an idle worker share packets. In a busy one they would make a long turn.
+        let is_idle = turn.pressure.busy_fraction < MAX_IDLE_BUSY_FRACTION;
+        let compute_due_time = |round_time: Timestamp, interval| {
+            if is_idle && interval == settings.keepalive_interval {
+                settings.compute_keepalive_time(round_time)
+            } else {
+                round_time + interval
+            }
+        };
+        if turn.now >= compute_due_time(self.last_round_time, interval) {
             self.is_round_due = true;
             self.last_round_time = turn.now;
         }
-        let get_deadline = |interval| (self.last_round_time + interval).round_up(TIMER_PERIOD);
+        let get_deadline =
+            |interval| compute_due_time(self.last_round_time, interval).round_up(TIMER_PERIOD);
         self.check_deadline = get_deadline(interval);
         self.keepalive_deadline = get_deadline(settings.keepalive_interval);
     }

@@ -17,8 +17,6 @@ pub(super) struct PendingDecision {
     /// It lists only the intents whose `Commit` is unacknowledged.
     pub decision: Decision,
     pub timer: RetryTimer,
-    /// When the `Commit`s were last sent.
-    send_time: Timestamp,
     /// `None` if the decision was read from the log.
     decider: Option<Incarnation>,
     /// Present until the commit may be reported (R39).
@@ -34,7 +32,7 @@ impl PendingDecision {
         report: Option<PendingReport>,
         now: Timestamp,
     ) -> Self {
-        Self { index, decision, timer: RetryTimer::new(now), send_time: now, decider, report }
+        Self { index, decision, timer: RetryTimer::new(now), decider, report }
     }
 
     /// Returns the `Commit` for `participant`, unless it has acknowledged that.
@@ -93,15 +91,14 @@ impl PendingDecision {
         intents.is_empty()
     }
 
-    /// Sends the unacknowledged `Commit`s. With `is_late`, it first reports their last receivers,
-    /// and sends nothing while all of the previous ones may still be queued.
+    /// Sends the unacknowledged `Commit`s. With `is_late`, it sends nothing unless one of them
+    /// [needs a resend](RetryTimer::needs_resend), and first reports their last receivers.
     pub fn resend_commits(&mut self, context: &mut Context, is_late: bool) {
-        let elapsed = context.now - self.send_time;
-        let is_queued = |&(partition, _): &_| elapsed < context.compute_retry_interval(partition);
-        if is_late && self.decision.intents.iter().all(is_queued) {
+        let needs_resend = |&(partition, _): &_| self.timer.needs_resend(context, partition);
+        if is_late && !self.decision.intents.iter().any(needs_resend) {
             return;
         }
-        self.send_time = context.now;
+        self.timer.record_send(context.now);
         let attempt = self.decision.attempt;
         for &(partition, index) in &self.decision.intents {
             if self.is_withheld(partition) {

@@ -107,14 +107,16 @@ impl Voter {
         // A relay may drop the message, so there a slow cluster is no reason to wait longer.
         let route = messenger.view.routing.get_route(self.share.partition);
         let is_relayed = route.is_some_and(|route| route.primary != self.server);
-        let base = if is_relayed {
+        let timeouts = &context.policies.timeouts;
+        let base = if is_relayed || silence < MIN_VOTE_TIMEOUT {
             MIN_VOTE_TIMEOUT
+        } else if messenger.check_path(self.share.partition, self.last_contact) {
+            timeouts.get_vote_timeout().max(timeouts.get_fallback_interval(Duration::ZERO))
         } else {
-            context.policies.timeouts.get_vote_timeout()
+            timeouts.get_vote_timeout()
         };
-        // The probe takes a failure timeout, which overlaps with a long wait.
-        if let Some(server) = self.server.filter(|_| silence >= MIN_VOTE_TIMEOUT) {
-            messenger.peers.probe_peer(server, context.now);
+        if let Some(relay) = self.server.filter(|_| is_relayed && silence >= MIN_VOTE_TIMEOUT) {
+            messenger.peers.probe_peer(relay, context.now);
         }
         // Waiting for the only prepared participant costs a resend, not the attempt.
         let doubling_count = if self.is_suspect { 0 } else { timeout_count };

@@ -214,17 +214,16 @@ impl InstalledIntent {
             self.has_feed_lock = false;
             context.locks.release_locks(&mut self.held.split_off_last());
         }
-        // Until the vote or the last inquiry has left, the home cannot have answered it.
-        let is_answer_expected = self.awaited_index <= context.primary.get_commit_index();
-        let retry_interval = match is_answer_expected {
-            true => context.compute_retry_interval(header.home),
-            false => context.policies.timeouts.get_retry_interval(),
-        };
+        let retry_interval = context.policies.timeouts.get_retry_interval();
         if self.deferred_commit.is_none() && self.timer.poll_due(context.now, retry_interval) {
-            // A wound may have been lost.
+            let needs_resend = self.timer.needs_resend(context, header.home);
+            // The home's window measures its contention by the repeated wounds.
             self.is_wounded = false;
-            if is_answer_expected {
-                self.repeat_inquiry(context, header);
+            // Until the vote or the last inquiry has left, the home cannot have answered it.
+            if self.awaited_index <= context.primary.get_commit_index() {
+                if needs_resend {
+                    self.repeat_inquiry(context, header);
+                }
             } else if context.primary.is_awaiting_slow_follower(self.index, context.messenger.peers)
             {
                 context.record_mark(Mark::VoteWaitsForSlowFollower);
@@ -244,6 +243,7 @@ impl InstalledIntent {
     pub fn send_inquiry(&mut self, context: &mut Context, header: &IntentHeader) {
         let home = context.messenger.locate_primary(header.home, header.attempt);
         self.home_server = home.server;
+        self.timer.record_send(context.now);
         self.awaited_index = context.primary.get_next_index() - 1;
         context.hold_message(home, GatedMessage::Inquire(self.index));
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_base::Settings;
 use stampede_pacing::RoundTrips;
 use stampede_protocol::id::Incarnation;
 use stampede_protocol::time::Timestamp;
@@ -16,6 +17,10 @@ pub(super) struct Peer {
 
     /// When the last frame or heartbeat arrived.
     pub last_heard: Timestamp,
+    /// When the last frame arrived.
+    pub last_frame: Timestamp,
+    /// Whether it has said since its last pong that it hears nothing of this worker.
+    pub has_reported_silence: bool,
     /// Whether its heartbeats were on time at the last check. The heartbeat thread then wakes the
     /// worker if one is missing.
     pub has_heartbeats: bool,
@@ -37,6 +42,8 @@ pub(super) struct Peer {
     /// The first of `ping_times`, plus the stalls since.
     pub awaited_since: Option<Timestamp>,
     pub round_trips: RoundTrips,
+    /// The round trip of the last pong, even if that has waited for the end of an outage.
+    pub last_round_trip: Duration,
     /// The delay of the last pong beyond the shortest round trip.
     pub last_pong_delay: Duration,
     /// The highest `last_pong_delay` since `last_drain`.
@@ -63,6 +70,25 @@ impl Peer {
 
     pub fn needs_first_sample(&self) -> bool {
         self.round_trips.get_minimum().is_none() && self.awaited_since.is_none()
+    }
+
+    /// Returns the silence after which the peer is suspected. The gaps between arrivals grow with the delay.
+    pub fn compute_silence_timeout(&self, settings: &Settings) -> Duration {
+        settings.failure_timeout.max(self.last_round_trip.saturating_sub(settings.failure_timeout))
+    }
+
+    /// Returns the last proof that its worker runs. A frame is one, unless the peer does not hear this worker.
+    pub fn get_last_progress(&self) -> Timestamp {
+        if self.has_reported_silence {
+            self.last_answer
+        } else {
+            self.last_answer.max(self.last_frame)
+        }
+    }
+
+    /// Returns when the next ping of an idle link is due. It shares the packet of the keepalive rounds.
+    pub fn compute_idle_ping_time(&self, settings: &Settings) -> Timestamp {
+        settings.compute_keepalive_time(self.last_ping)
     }
 
     pub fn record_ping(&mut self, now: Timestamp) {
@@ -101,7 +127,7 @@ impl Peer {
 
     /// Takes `stall`, in which the worker neither pinged nor read, out of every running timeout.
     pub fn discount_stall(&mut self, stall: Duration, now: Timestamp) {
-        let times = [&mut self.last_heard, &mut self.last_answer];
+        let times = [&mut self.last_heard, &mut self.last_frame, &mut self.last_answer];
         for time in times.into_iter().chain(&mut self.awaited_since) {
             *time = now.min(*time + stall);
         }

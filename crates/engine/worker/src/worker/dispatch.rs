@@ -59,7 +59,9 @@ impl Worker {
         let environment = &mut self.environment;
         match event {
             LocalEvent::Cluster(cluster) => self.partitions.join_cluster(cluster, environment),
-            LocalEvent::Route(id, route) => drop(environment.view.routing.update_route(id, &route)),
+            LocalEvent::Route(id, route) => {
+                environment.view.update_route(id, &route, environment.turn.now);
+            }
             LocalEvent::Limit(server, limit) => {
                 environment.view.limits.record_notice(server, limit, environment.turn.now)
             }
@@ -202,7 +204,9 @@ impl Worker {
                     environment.outbox.forward_frame(worker_index, Origin::Peer(sender), frame);
                 }
             }
-            PeerMessage::RouteHint(id, route) => environment.view.publish_route(id, &route),
+            PeerMessage::RouteHint(id, route) => {
+                environment.view.publish_route(id, &route, environment.turn.now)
+            }
             PeerMessage::Cut(notice) => {
                 self.cuts.advance_barrier(Some((sender, notice)), environment)
             }

@@ -11,6 +11,7 @@ use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::time::Timestamp;
 
+use super::agent::answer_time_query;
 use super::relay::find_agent_relay;
 use crate::{ClientHandle, Destination};
 use crate::{Environment, Replica};
@@ -65,6 +66,9 @@ impl PlannerService {
         if relay.hop_count > 0 {
             let Environment { peers, turn, .. } = &mut *context.environment;
             peers.record_relayed_message(relay.server, turn.now, &turn.settings);
+        }
+        if let PlannerMessage::QueryTime(query) = message {
+            return answer_time_query(relay.server, query, context.environment);
         }
         // The answer needs the address of a server that is not in the table yet.
         let servers = &mut context.environment.view.routing.servers;

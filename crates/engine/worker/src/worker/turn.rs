@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use stampede_base::output_budget::count_output_bytes;
-use stampede_base::{DiskBatch, Pressure};
+use stampede_base::{DiskBatch, Pressure, select_panel};
 use stampede_mutation::is_mutated;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::ServerId;
@@ -112,7 +112,7 @@ impl Worker {
     /// Records that the next turn starts late by `duration`, in which the worker's thread did not run.
     #[inline]
     pub fn record_stall(&mut self, duration: Duration) {
-        self.agent.stalls.record_stall(duration);
+        self.agent.record_stall(duration);
     }
 
     /// Dates the input that follows. The driver must read `now` after it has received that input.
@@ -197,8 +197,8 @@ impl Worker {
                 peers.send_ping(server, turn.now, outbox);
             }
         } else if turn.agreed_clock.take_sample_request(turn.now, &turn.settings) {
-            for &server in view.routing.servers.keys() {
-                if server != turn.member.server && !peers.is_unreachable(server) {
+            for server in select_panel(view.routing.servers.keys().copied(), turn.member.server) {
+                if !peers.is_unreachable(server) {
                     peers.send_ping(server, turn.now, outbox);
                 }
             }

@@ -19,6 +19,7 @@ use super::AgentContext;
 use super::commands::CommandLog;
 use super::reporter::REPORT_PERIOD;
 use super::saturation::{MIN_WINDOW, Reading, SATURATION_DELAY, SaturationDetector};
+use super::stalls::StallMeter;
 use crate::worker::lifecycle::isolation::probe_sampled_peers;
 use crate::worker::{Partition, PartitionTable};
 
@@ -109,6 +110,7 @@ pub(super) struct WorkerMeter {
     /// The work rate of the previous report.
     work_rate: f32,
     detector: SaturationDetector,
+    pub stalls: StallMeter,
     next_alert_at: Timestamp,
     /// The integral of the network delay over the time from `sampled_at` to `observed_at`, in µs².
     network_delay_integral: u64,
@@ -125,6 +127,7 @@ impl WorkerMeter {
             turn_count: 0,
             work_rate: 0.0,
             detector: SaturationDetector::new(now),
+            stalls: StallMeter::default(),
             next_alert_at: now,
             network_delay_integral: 0,
             observed_at: now,
@@ -158,7 +161,9 @@ impl WorkerMeter {
         self.network_delay_integral +=
             (pressure.network_delay.as_micros() * elapsed.as_micros()) as u64;
         let committed_count = context.engine.statistics.counters.committed_count;
-        let reading = Reading { time: now, idle_time: pressure.idle_time, committed_count };
+        // A stall is no work, and no move would end it.
+        let idle_time = pressure.idle_time + self.stalls.total_duration;
+        let reading = Reading { time: now, idle_time, committed_count };
         if self.detector.record_turn(reading, pressure.queue_delay) {
             // The time before a load step would dilute the rates.
             self.restart_windows(context.partitions, now);
@@ -268,21 +273,23 @@ impl WorkerMeter {
         let window = (now - std::mem::replace(&mut self.sampled_at, now)).max(MIN_WINDOW);
         let commit_rate = self.measure_commit_rate(now, engine.statistics.counters.committed_count);
         let delay_us = std::mem::take(&mut self.network_delay_integral) / window.as_micros() as u64;
+        let (stalled_fraction, stall_delay) = self.stalls.finish_window(window);
         let busy_fraction = if self.detector.is_fully_busy() {
             1.0
         } else {
-            environment.turn.pressure.busy_fraction
+            environment.turn.pressure.busy_fraction.min(1.0 - stalled_fraction)
         };
         let turn_duration =
             window.mul_f32(busy_fraction) / std::mem::take(&mut self.turn_count).max(1);
         // A ping waits for the end of its turn, and its pong for the next turn.
-        let own_delay = 2 * turn_duration + environment.turn.pressure.queue_delay;
+        let work_delay = 2 * turn_duration + environment.turn.pressure.queue_delay;
+        let ping_delay = environment.peers.get_ping_delay().saturating_sub(work_delay);
         let report = WorkerReport {
             worker_index: environment.turn.worker_index,
             load: WorkerLoad {
                 busy_fraction,
                 turn_duration,
-                ping_delay: environment.peers.get_ping_delay().saturating_sub(own_delay),
+                own_delay: ping_delay.max(stall_delay),
                 network_delay: Duration::from_micros(delay_us),
                 commit_latency: environment.turn.metrics.get_tail_latency(),
                 is_saturated: self.detector.is_saturated(),

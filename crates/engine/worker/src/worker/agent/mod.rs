@@ -11,9 +11,12 @@ mod reporter;
 mod saturation;
 mod stalls;
 mod table;
+mod time;
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use stampede_base::TimeReference;
 use stampede_protocol::admin::spread::WorkerAssignment;
 use stampede_protocol::admin::{ClusterPlan, ServerRequest, ServerResponse};
 use stampede_protocol::client::ResponseBody;
@@ -30,7 +33,7 @@ use self::commands::CommandLog;
 pub(crate) use self::meter::PartitionMeter;
 use self::meter::{PartitionSamples, WorkerMeter, WorkerSample};
 use self::reporter::{Reporter, Urgency};
-use self::stalls::StallMeter;
+pub(crate) use self::time::answer_time_query;
 use crate::worker::partition_scan::PartitionScan;
 use crate::worker::{LocalEvent, PartitionTable};
 use crate::{ClientHandle, Environment};
@@ -59,6 +62,8 @@ pub(crate) enum AgentEvent {
     ClusterVersion(ClusterVersion),
     /// To every worker: see [`AgentMessage::FullFeeds`].
     FullFeeds(Vec<FeedId>),
+    /// To every worker: follow the planner's time.
+    FollowTime(TimeReference),
     /// To the owner of the partition: give it to the worker with this index.
     MoveToWorker(PartitionId, u16),
     /// To every worker: see [`ServerRequest::AssignWorkers`].
@@ -99,7 +104,6 @@ impl PendingSample {
 pub(crate) struct Agent {
     meter: WorkerMeter,
     pending_sample: Option<PendingSample>,
-    pub stalls: StallMeter,
     commands: CommandLog,
     /// The suspected servers, as last reported.
     suspected_servers: Vec<ServerId>,
@@ -114,7 +118,6 @@ impl Agent {
         Self {
             meter: WorkerMeter::new(environment.turn.now),
             pending_sample: None,
-            stalls: StallMeter::default(),
             commands: CommandLog::default(),
             suspected_servers: Vec::new(),
             plan: None,
@@ -167,6 +170,7 @@ impl Agent {
                 }
             }
             AgentEvent::ClusterVersion(version) => environment.raise_cluster_version(version),
+            AgentEvent::FollowTime(reference) => environment.turn.follow_time_reference(reference),
             AgentEvent::Collect(collection_number) => {
                 self.pending_sample =
                     Some(PendingSample::new(collection_number, environment.turn.now));
@@ -201,6 +205,11 @@ impl Agent {
         is_reporting.then(|| self.reporter.get_redundancy(environment.turn.now))
     }
 
+    /// Records that the worker's thread has not run for `duration`.
+    pub fn record_stall(&mut self, duration: Duration) {
+        self.meter.stalls.record_stall(duration);
+    }
+
     /// Asks for an early report if the set of suspected servers has changed.
     pub fn handle_peer_change(&mut self, environment: &mut Environment) {
         let mut suspected: Vec<_> =
@@ -224,8 +233,7 @@ impl Agent {
                 ReporterEvent::RequestReport(Urgency::Saturation),
             );
         }
-        let server_count = context.environment.view.routing.servers.len();
-        if self.stalls.poll_report(&context.environment.turn, server_count) {
+        if self.meter.stalls.poll_report(context.environment.turn.now) {
             reporter::send_to_planner(context.environment, PlannerMessage::Stalling);
         }
         let deadline = self.advance_sample(context).min(self.commands.report_changes(context));

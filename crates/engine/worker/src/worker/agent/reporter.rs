@@ -26,7 +26,7 @@ use stampede_protocol::wall_clock::ClockErrors;
 
 use super::addresses::{self, AddressExchange};
 use super::meter::WorkerSample;
-use super::{AgentEvent, REPORTING_WORKER, broadcast_event, table};
+use super::{AgentEvent, REPORTING_WORKER, broadcast_event, table, time};
 use crate::worker::LocalEvent;
 use crate::worker::coverage_marks::Mark;
 use crate::{ClientHandle, Destination, Environment};
@@ -87,6 +87,8 @@ pub(super) struct Reporter {
     /// When the early reports for saturation so far will have been paid off.
     credit_restored_at: Timestamp,
     last_reply_at: Option<Timestamp>,
+    /// When a report last asked for the time. The answer shares the packet of a requested reply.
+    last_time_query_at: Timestamp,
     /// The server that was asked for a reply, and when.
     pending_reply: Option<(ServerId, Timestamp)>,
     changes: (Vec<PartitionReport>, Vec<PartitionId>),
@@ -265,7 +267,11 @@ impl Reporter {
             }
             AgentMessage::RequestReport(planner_route) => {
                 if let Some(route) = planner_route {
-                    environment.view.publish_route(PartitionId::SYSTEM, &route);
+                    environment.view.publish_route(
+                        PartitionId::SYSTEM,
+                        &route,
+                        environment.turn.now,
+                    );
                     self.pending_reply = None;
                 }
                 self.request_report(Urgency::StateChange, environment);
@@ -280,6 +286,9 @@ impl Reporter {
                 broadcast_event(environment, &event);
                 environment.events.send_event(REPORTING_WORKER, LocalEvent::Agent(event));
             }
+            AgentMessage::AgreedTime { query, unix_us } => {
+                time::handle_answer(query, unix_us, environment)
+            }
             AgentMessage::Command(_) | AgentMessage::ClusterVersion(_) => {}
         }
     }
@@ -288,6 +297,9 @@ impl Reporter {
     #[inline]
     pub fn run_timers(&mut self, environment: &mut Environment) -> Timestamp {
         let now = environment.turn.now;
+        if environment.turn.agreed_clock.needs_early_query(now, &environment.turn.settings) {
+            time::send_query(environment);
+        }
         match &self.collection {
             Some(collection) if collection.deadline <= now => self.send_report(environment),
             None if self.next_report_at <= now => self.start_collection(environment),
@@ -407,6 +419,11 @@ impl Reporter {
             && is_reply_requested
         {
             self.pending_reply.get_or_insert((server, now));
+        }
+        // A changing table causes replies without a request, and the query then needs its own schedule.
+        if is_reply_requested || now - self.last_time_query_at > REPLY_INTERVAL + REPORT_PERIOD {
+            self.last_time_query_at = now;
+            time::send_query(environment);
         }
     }
 

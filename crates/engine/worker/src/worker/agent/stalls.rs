@@ -1,68 +1,97 @@
-//! Detects that a worker is repeatedly kept from running, each time for less than the failure timeout.
+//! Measures how long a worker is kept from running, in stalls that are shorter than the failure timeout.
 //!
 //! The delay of pings misses that: it is a median, and a stalled worker sends none.
 
 use std::time::Duration;
 
-use stampede_base::Turn;
-use stampede_placement::{DEMOTED_SHARE_DIVISOR, STALL_REPORT_INTERVAL};
 use stampede_protocol::time::Timestamp;
 
-/// A shorter stall is a time slice of another process.
-const MIN_STALL_DURATION: Duration = Duration::from_millis(15);
-/// A stall counts for at most this, so that a single one is never reported.
-const MAX_COUNTED_DURATION: Duration = Duration::from_millis(100);
-/// The worker reports stalls that take this share of the short window, and so cause a backlog.
-const MAX_SHORT_FRACTION: f32 = 0.5;
-const SHORT_WINDOW: Duration = Duration::from_millis(300);
-/// It also reports those that take this share of the long window, and so set the tail latency.
-const MAX_LONG_FRACTION: f32 = 0.02;
-const LONG_WINDOW: Duration = Duration::from_secs(8);
-/// Only stalls of this duration count in the long window.
-const MIN_LONG_STALL_DURATION: Duration = Duration::from_millis(50);
+/// The share of a window that counts as running time in any case.
+const MIN_RUNNING_FRACTION: f32 = 0.01;
 
-/// The exponential averages of the share of time in stalls.
+/// A *burst* of stalls lasts while the worker runs for at most their duration divided by this.
+const BURST_RUNNING_DIVISOR: u32 = 2;
+/// A burst of this length is as bad as a failure, although no peer notices a silence.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(250);
+/// A stall counts for at most this in a burst, so that one or two are never reported.
+const MAX_COUNTED_DURATION: Duration = Duration::from_millis(75);
+/// A machine that has lost this share of the time before a burst is noisy. It has such bursts by chance.
+const NOISY_FRACTION: f32 = 0.03;
+const NOISE_TIME_CONSTANT: Duration = Duration::from_secs(10);
+
+/// Stalls with little running time between them.
+struct Burst {
+    running_time: Duration,
+    counted_duration: Duration,
+    /// Whether the machine was not noisy before it, and it has not been reported.
+    is_reportable: bool,
+}
+
+/// The stalls of one worker.
 #[derive(Default)]
-pub(crate) struct StallMeter {
-    short_fraction: f32,
-    long_fraction: f32,
-    last_stall_end: Timestamp,
+pub(super) struct StallMeter {
+    /// The sum of all stalls since the start of the worker.
+    pub total_duration: Duration,
+    /// The sums of the stalls in the current window, and of their squares, in seconds.
+    window_sums: (f32, f32),
     /// The stall before the current turn.
     pending_duration: Option<Duration>,
-    next_report_at: Timestamp,
+    last_stall_end: Timestamp,
+    /// The exponential average of the share of time in stalls, at `last_stall_end`.
+    recent_fraction: f32,
+    burst: Option<Burst>,
 }
 
 impl StallMeter {
-    #[inline]
     pub fn record_stall(&mut self, duration: Duration) {
-        self.pending_duration = (duration >= MIN_STALL_DURATION).then_some(duration);
+        self.total_duration += duration;
+        self.window_sums.0 += duration.as_secs_f32();
+        self.window_sums.1 += duration.as_secs_f32().powi(2);
+        self.pending_duration = Some(duration);
     }
 
-    /// Returns whether to tell the planner in `turn` that the worker stalls.
+    /// Returns whether to tell the planner at `now` that the worker has almost stopped running.
     #[inline]
-    pub fn poll_report(&mut self, turn: &Turn, server_count: usize) -> bool {
+    pub fn poll_report(&mut self, now: Timestamp) -> bool {
         let Some(duration) = self.pending_duration.take() else { return false };
-        let elapsed = turn.now - std::mem::replace(&mut self.last_stall_end, turn.now);
-        let long_duration =
-            if duration >= MIN_LONG_STALL_DURATION { duration } else { Duration::ZERO };
-        for (fraction, window, duration) in [
-            (&mut self.short_fraction, SHORT_WINDOW, duration),
-            (&mut self.long_fraction, LONG_WINDOW, long_duration),
-        ] {
-            let compute_decay = |time: Duration| (-time.div_duration_f32(window)).exp();
-            let weight = 1.0 - compute_decay(duration.min(MAX_COUNTED_DURATION));
-            *fraction = *fraction * compute_decay(elapsed) + weight;
+        let gap = (now - std::mem::replace(&mut self.last_stall_end, now)).saturating_sub(duration);
+        let compute_decay = |time: Duration| (-time.div_duration_f32(NOISE_TIME_CONSTANT)).exp();
+        let previous_fraction = self.recent_fraction * compute_decay(gap);
+        self.recent_fraction = 1.0 - (1.0 - previous_fraction) * compute_decay(duration);
+        self.burst.take_if(|burst| {
+            burst.running_time += gap;
+            burst.running_time > (burst.counted_duration + duration) / BURST_RUNNING_DIVISOR
+        });
+        let burst = self.burst.get_or_insert(Burst {
+            running_time: Duration::ZERO,
+            counted_duration: Duration::ZERO,
+            is_reportable: previous_fraction < NOISY_FRACTION,
+        });
+        burst.counted_duration += duration.min(MAX_COUNTED_DURATION);
+        burst.counted_duration >= MAX_BURST_DURATION && std::mem::take(&mut burst.is_reportable)
+    }
+
+    /// Ends a window of length `window`. Returns the share of it in stalls, and the mean time by which they
+    /// delay a message: the rest of the stall that it arrives in, stretched by the lost capacity.
+    pub fn finish_window(&mut self, window: Duration) -> (f32, Duration) {
+        let (sum, square_sum) = std::mem::take(&mut self.window_sums);
+        let stalled_fraction = (sum / window.as_secs_f32()).min(1.0 - MIN_RUNNING_FRACTION);
+        let running_time = window.as_secs_f32() * (1.0 - stalled_fraction);
+        (stalled_fraction, Duration::from_secs_f32(square_sum / 2.0 / running_time))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_grows_with_the_length_and_the_share_of_the_stalls() {
+        for (count, stall_ms, expected_ms) in [(0, 0, 0), (1, 80, 3), (10, 50, 25), (23, 40, 230)] {
+            let mut meter = StallMeter::default();
+            (0..count).for_each(|_| meter.record_stall(Duration::from_millis(stall_ms)));
+            let (_, delay) = meter.finish_window(Duration::from_secs(1));
+            assert_eq!((delay.as_secs_f32() * 1000.0).round() as u32, expected_ms);
         }
-        // Servers without a network delay usually share one machine, whose rare stalls hit any of them.
-        // For a small cluster, such stalls cost less than a demotion.
-        let is_due = turn.now >= self.next_report_at
-            && (self.short_fraction > MAX_SHORT_FRACTION
-                || self.long_fraction > MAX_LONG_FRACTION
-                    && server_count >= DEMOTED_SHARE_DIVISOR
-                    && !turn.pressure.network_delay.is_zero());
-        if is_due {
-            self.next_report_at = turn.now + STALL_REPORT_INTERVAL;
-        }
-        is_due
     }
 }

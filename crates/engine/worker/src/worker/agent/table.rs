@@ -27,7 +27,7 @@ pub(super) fn apply_update(environment: &mut Environment, update: &TableUpdate, 
         routing.servers.remove(id);
     }
     for (partition, route) in &update.routes {
-        routing.update_route(*partition, route);
+        environment.view.update_route(*partition, route, environment.turn.now);
     }
 }
 

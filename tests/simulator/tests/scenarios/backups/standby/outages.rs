@@ -242,6 +242,9 @@ fn standby_without_a_process_is_not_current_while_commit_times_are_ahead() {
     pair.replicate_transfer();
     pair.kill_process();
     pair.run_for(3000);
+    // The metrics date from the last turn, so each idle worker is woken, as a real server's are for them.
+    pair.standby.list_servers().into_iter().for_each(|server| pair.standby.resume_server(server));
+    pair.standby.run_for(to_millis(1));
     let workers = pair
         .standby
         .list_servers()
