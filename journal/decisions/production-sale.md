@@ -9,7 +9,7 @@ The main benchmark: a baseline of 50,000 tx/s against a roofline of 400,000.
 Three servers of two cores carry 500,000 tx/s of `flash-sale`, and a tenth of that with a shop's baskets, quantities, cart views, keys,
 expiry, feeds, TLS and 320 clients. No benchmark had those, a network's round trip, or a peer under the same load.
 
-**The baseline is `4d95198` with `scripts/benchmarks-for-4d95198.patch`**, which changes no server or client code. `b3742812` is the first commit
+**The baseline is `4d95198` with `scripts/benchmarks-for-4d95198.patch` of 82086d5f**, which changes no server or client code. `b3742812` is the first commit
 with the benchmark, but follows a change to the workers' clocks.
 
 ## Baseline

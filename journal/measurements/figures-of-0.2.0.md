@@ -5,7 +5,7 @@ Date: 2027-01-09. Area: testing and measuring. Status: current.
 Every run behind the figures of version 0.2.0 for one machine, and the count of tuning constants.
 
 **Method.** `bench/measure_targets.py` on an otherwise idle 32-core virtual machine, after 36 GiB were touched once. The candidate is a profile-guided build.
-It alternated with `4d95198` plus `scripts/benchmarks-for-4d95198.patch`, three rounds each. A line shows committed tx/s, the p99 of checkouts, reads and the feed lag in ms,
+It alternated with `4d95198` plus `scripts/benchmarks-for-4d95198.patch` of 82086d5f, three rounds each. A line shows committed tx/s, the p99 of checkouts, reads and the feed lag in ms,
 and the server CPU per transaction in us. The profile was recorded on a busy machine, where its production loads were overloaded.
 
 ## The sale, at `bfc967ce`

@@ -1,4 +1,4 @@
-"""Keys that this client shares with the command line. Released clients run these tests too."""
+"""Keys that this client shares with the command line."""
 
 import json
 import subprocess
@@ -8,12 +8,10 @@ import pytest
 import stampede
 from conftest import BINARY
 
-IS_RELEASE_0_1 = not hasattr(stampede.Client, "generate_key")
-
 
 def create_unscoped_key(name):
-    """Return `name` for a status query. Release 0.1 has no empty scope."""
-    return name if IS_RELEASE_0_1 else stampede.IdempotencyKey(name, scope="")
+    """Return `name` for a status query."""
+    return stampede.IdempotencyKey(name, scope="")
 
 
 def send_increment(cluster, table, idempotency_key, **fields):
@@ -41,7 +39,7 @@ def test_generated_key_with_a_scope_commits_once_across_clients(cluster, client,
     name = send_increment(cluster, table, None, key_scope="k")["idempotency_key"]
     key = stampede.IdempotencyKey(name, scope=scope)
     increment = stampede.Transaction().update(table, "k", add={"count": 1})
-    if IS_RELEASE_0_1 or scope == "other":
+    if scope == "other":
         with pytest.raises(stampede.InvalidRequestError, match="scope"):
             client.execute(increment, idempotency_key=key)
         with pytest.raises(stampede.InvalidRequestError, match="scope"):

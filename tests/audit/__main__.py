@@ -54,7 +54,6 @@ def parse_arguments() -> argparse.Namespace:
         for name, kind in FAULT_KINDS.items()
         if not (kind.needs_processes and arguments.cluster)
         and not (kind.needs_disks and arguments.durability == "memory")
-        and not (kind.needs_shop and arguments.old_binary)
         and (arguments.network_faults or not kind.needs_network)
         and arguments.servers >= kind.min_server_count
     ]

@@ -62,22 +62,17 @@ def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> 
     recorder = Recorder(options.directory)
     wait_until_healthy(cluster)
     location = options.directory / "continuous-backup"
-    # Version 0.1.0 has neither feeds nor the operations of the shop.
-    has_shop = not options.old_binary
     with sample_metrics(cluster, recorder), contextlib.ExitStack() as stack:
-        if has_shop:
-            stack.enter_context(consume_feed(cluster, options.directory))
+        stack.enter_context(consume_feed(cluster, options.directory))
         if options.has_continuous_backup:
             stack.enter_context(follow_cluster(cluster, location))
         final_state = _run_workload(options, cluster, servers, recorder)
-        if has_shop:
-            recorder.write_event(export_final_state(cluster))
+        recorder.write_event(export_final_state(cluster))
     list_count, sku_count = len(final_state.lists), len(final_state.stock)
     recorder.write_event(final_state)
     record, rng = load_record(options.directory), random.Random(options.seed)
-    if has_shop:
-        for observation in observe_feed(record):
-            recorder.write_event(observation)
+    for observation in observe_feed(record):
+        recorder.write_event(observation)
     if options.has_continuous_backup:
         for event in export_past_states(cluster.binary, location, record.faults, rng):
             recorder.write_event(event)
@@ -98,12 +93,11 @@ def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> 
             _restore_with_interruptions(target, path, recorder)
             with stampede.Client(target.addresses) as client:
                 rows = state.read_state(client, "backup", float(path.stem), list_count, sku_count)
-                if has_shop:
-                    shop_state = export_state(target, "restored", float(path.stem))
-                    orders = rng.choices(record.orders, k=RESTORED_KEY_COUNT)
-                    shop_state.statuses = {order.name: query_key(client, order) for order in orders}
-                    recorder.write_event(shop_state)
-                    recorder.write_event(large_rows.observe_totals(target, "restored"))
+                shop_state = export_state(target, "restored", float(path.stem))
+                orders = rng.choices(record.orders, k=RESTORED_KEY_COUNT)
+                shop_state.statuses = {order.name: query_key(client, order) for order in orders}
+                recorder.write_event(shop_state)
+                recorder.write_event(large_rows.observe_totals(target, "restored"))
         recorder.write_event(rows)
     for path in paths:
         path.unlink()
@@ -116,9 +110,8 @@ def _run_workload(
     sku_count = int(options.duration * workload.SKUS_PER_SECOND)
     with stampede.Client(cluster.addresses) as client:
         state.create_rows(client, sku_count)
-        if not options.old_binary:
-            create_stock(client)
-            large_rows.create_accounts(client)
+        create_stock(client)
+        large_rows.create_accounts(client)
 
     # The sale of an upgrade stays a client of the old release throughout.
     sale_cluster = replace(cluster, binary=options.old_binary or cluster.binary)
@@ -170,16 +163,14 @@ def _run_clients(options: RunOptions, injector: Injector, sku_count: int) -> Non
             for index in range(options.process_count)
         ),
     ]
-    if not options.old_binary:
-        targets = run_shop_sessions, run_choice_sessions, run_cancelling_sessions
-        processes += [spawner.Process(target=target, args=(context,)) for target in targets]
+    targets = run_shop_sessions, run_choice_sessions, run_cancelling_sessions
+    processes += [spawner.Process(target=target, args=(context,)) for target in targets]
     for process in processes:
         process.start()
     try:
         deadline = injector.start_time + options.duration
         if options.old_binary:
             inject_upgrade(injector)
-        # Servers of 0.1.0 reject a status query with an age.
         processes.append(spawner.Process(target=run_status_queries, args=(context,)))
         processes[-1].start()
         if options.fault_names:

@@ -21,7 +21,6 @@ class FaultKind:
     needs_processes: bool = True
     needs_disks: bool = False
     needs_network: bool = False
-    needs_shop: bool = False
     min_server_count: int = 3
 
 
@@ -113,11 +112,9 @@ FAULT_KINDS = {
     "full-memory": FaultKind(Injector.exhaust_memory, False),
     "full-disk": FaultKind(Injector.exhaust_disk, False, needs_disks=True),
     "clock-step": FaultKind(clocks.step_clock, True),
-    "large-rows": FaultKind(
-        large_rows.copy_large_rows, False, needs_processes=False, needs_shop=True
-    ),
-    "promotion": FaultKind(copies.promote_standby, False, needs_shop=True),
-    "slow-backup": FaultKind(copies.restart_slow_backup, False, needs_shop=True),
+    "large-rows": FaultKind(large_rows.copy_large_rows, False, needs_processes=False),
+    "promotion": FaultKind(copies.promote_standby, False),
+    "slow-backup": FaultKind(copies.restart_slow_backup, False),
     "isolate": FaultKind(_isolate, True, needs_network=True),
     "cut-peers": FaultKind(_cut_peers, True, needs_network=True),
     "cut-clients": FaultKind(_cut_clients, True, needs_network=True),

@@ -12,7 +12,6 @@ use stampede_protocol::admin::{
     ClusterPlan, LoadProgress, PlannerRequest, PlannerResponse, ServerRequest, ServerResponse,
 };
 use stampede_protocol::client::{RequestBody, ResponseBody};
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::control::ServerReport;
 use stampede_protocol::error::{Error, ErrorCode};
@@ -90,10 +89,6 @@ pub async fn create_cluster(
     let plan = plan_cluster(cluster, &identities, *scatter_width)
         .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
     let plan = ClusterPlan { is_awaiting_restore: *is_awaiting_restore, ..plan };
-    if plan.is_awaiting_restore && plan.cluster_version < ClusterVersion::SECOND {
-        let message = "a cluster that awaits its restore needs servers of release 0.3.0 or later";
-        return Err(Error::new(ErrorCode::InvalidRequest, message));
-    }
 
     // Of two concurrent calls, only the one that the first server accepts goes on.
     let send_plan = |address| send_plan(address, options.clone(), plan.clone());
@@ -219,22 +214,6 @@ where
 
 /// The operator's requests. All but [`Self::get_cluster_status`] need the admin token.
 impl Client {
-    /// Fails if the servers are too old for `operation`, which starts the message.
-    #[doc(hidden)]
-    pub async fn check_server_release(&self, operation: &str) -> Result<(), Error> {
-        // The requests of the operation retry or report an unreachable cluster.
-        if self.wait_until_ready(None).await.is_err()
-            || !self.access_machine(|machine| machine.has_unversioned_server).await?
-        {
-            return Ok(());
-        }
-        let message = format!(
-            "{operation} needs servers of this program's release, but they run an earlier one; \
-             use the program or client of their release, or upgrade the servers first"
-        );
-        Err(Error::new(ErrorCode::InvalidRequest, message))
-    }
-
     /// Returns the [`ClusterSnapshot::capacities`] of the planner.
     #[doc(hidden)]
     pub async fn fetch_reported_capacities(
@@ -285,11 +264,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<(), Error> {
         let request = PlannerRequest::MigrateAndPin { partition, target };
-        let result = self.call_planner(request, Some(timeout)).await;
-        if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
-            self.check_server_release("a move with a pin").await?;
-        }
-        result.map(drop)
+        self.call_planner(request, Some(timeout)).await.map(drop)
     }
 
     /// Abandons the move of `partition`, if any. A move that has reached its cutover completes.

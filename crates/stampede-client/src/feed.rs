@@ -239,11 +239,7 @@ impl Client {
     }
 
     async fn issue_fencing_token(&self) -> Result<FencingToken, Error> {
-        let results = self.call_feed(FIRST_PARTITION, &FeedRequest::IssueToken).await;
-        if results.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
-            self.check_server_release("creating or deleting a feed").await?;
-        }
-        decode_results(&results?)
+        decode_results(&self.call_feed(FIRST_PARTITION, &FeedRequest::IssueToken).await?)
     }
 
     async fn run_on_partitions<V: Send + 'static, F>(

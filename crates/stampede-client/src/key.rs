@@ -30,7 +30,7 @@ impl PartialEq for IdempotencyKey {
 impl IdempotencyKey {
     /// Returns the address of the key's row in the reserved table.
     pub fn get_row_key(&self) -> RowKey<'_> {
-        // Release 0.2 takes an extended name for a generated one, and queries this row without a scope.
+        // The stored rows of extended names have the address of a generated one too.
         if let Some(GeneratedKey { scope, .. }) = GeneratedKey::parse_layout(&self.name) {
             return match scope {
                 Some(scope) => (KEY_TABLE, scope, &self.name[..=GeneratedKey::LENGTH]).into(),

@@ -87,12 +87,9 @@ impl SourceCheckArguments {
         let source = source.transpose().context("cannot use the addresses of the source")?;
         let note = match check(client, source.as_ref()).await? {
             SourceState::Irrelevant | SourceState::Claimed => return Ok(()),
-            SourceState::Fenced => {
-                "the source is fenced, but at cluster version 1 it cannot refuse `unfence`; never run that"
-                    .to_owned()
-            }
             SourceState::Unknown if source.is_none() => {
-                "the source was not checked, because --source is absent and no addresses are stored".to_owned()
+                "the source was not checked, because --source is absent and no addresses are stored"
+                    .to_owned()
             }
             SourceState::Unknown => format!(
                 "the source, or a part of it, does not answer at {}; it must not serve clients again",

@@ -8,7 +8,6 @@ from audit.record import (
     FINAL_ABORT_CODES,
     RETRYABLE_CODES,
     UNKNOWN_CODE,
-    UPGRADE,
     Record,
     Request,
     State,
@@ -40,9 +39,6 @@ def check_responses(record: Record, applied_ids: set[int], report: Report) -> No
     calls = [call for request in record.requests for call in request.calls]
     report.notes.append(f"responses: {dict(Counter(call.code for call in calls).most_common())}")
     report.notes.append(f"interfaces: {dict(Counter(call.interface for call in calls))}")
-    upgrade_time = max(
-        (fault.end_time for fault in record.faults if fault.name == UPGRADE), default=0
-    )
     for request in record.requests:
         codes = [call.code for call in request.calls]
         report.add_case("a valid request is never invalid", set(codes) <= EXPECTED_CODES, request)
@@ -62,11 +58,7 @@ def check_responses(record: Record, applied_ids: set[int], report: Report) -> No
         if len(codes) > 1:
             _check_resends(request, codes, report)
         if request.altered_code not in {None, UNKNOWN_CODE, *RETRYABLE_CODES}:
-            # Version 0.1.0 has no code of its own for this.
-            has_old_code = (
-                request.altered_code == "invalid_request" and request.start_time < upgrade_time
-            )
-            is_refused = request.altered_code == "already_committed" or has_old_code
+            is_refused = request.altered_code == "already_committed"
             report.add_case("a used key refuses other operations", is_refused, request)
 
 

@@ -18,7 +18,6 @@ use crate::cluster_version::ClusterVersion;
 use crate::connection_string::ClusterName;
 use crate::control::ServerReport;
 use crate::error::Error;
-use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, Incarnation, PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::routing::{ClusterInfo, ServerInfo};
@@ -72,10 +71,8 @@ pub struct ClusterPlan {
     /// The servers of each partition, the primary first. Indexed by [`PartitionId::to_index`].
     pub replicas: Vec<[ServerId; REPLICA_COUNT]>,
     /// The highest version that all servers support.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub cluster_version: ClusterVersion,
-    /// Whether the data partitions refuse work until they are restored. It needs [`ClusterVersion::SECOND`].
-    #[serde(deserialize_with = "read_trailing_field")]
+    /// Whether the data partitions refuse work until they are restored.
     pub is_awaiting_restore: bool,
 }
 

@@ -1,6 +1,6 @@
 //! The checksums of a connection without TLS. TCP's own has 16 bits, and a relay computes it anew.
 //!
-//! The caller offers them by ending the body of its `Hello` with a trailer, which release 0.2.0 ignores.
+//! The caller offers them by ending the body of its `Hello` with a trailer.
 //! The receiver accepts by ending its reply with one. All later bytes in both directions are then blocks:
 //! the payload's length (`u16`), its complement, the checksum (`u64`), all little-endian, and the payload.
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// A set of peer messages and disk records. The default, 0, stands for the releases before 0.2.0.
+/// A set of peer messages and disk records. Versions 0 and 1 are those of the releases before 0.3.0.
 ///
 /// A release that adds a message or a record adds a version, and writes the addition only while that
 /// version is active.
@@ -13,8 +13,6 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterVersion(pub u32);
 
 impl ClusterVersion {
-    /// The version of release 0.2.0.
-    pub const FIRST: Self = Self(1);
     /// The version of release 0.3.0.
     pub const SECOND: Self = Self(2);
     /// The version that adds the messages and records of release 0.4.0.
@@ -43,7 +41,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The range of this release.
-    pub const SUPPORTED: Self = Self { min: ClusterVersion::FIRST, max: ClusterVersion::THIRD };
+    pub const SUPPORTED: Self = Self { min: ClusterVersion::SECOND, max: ClusterVersion::THIRD };
     /// The range of the release to which tests upgrade.
     pub const TEST: Self = Self { min: Self::SUPPORTED.max, max: ClusterVersion::TEST };
 
@@ -78,7 +76,7 @@ pub struct ServerVersions {
     if version > &supported.max {
         "a finalized upgrade cannot be rolled back, so start the later release"
     } else {
-        "upgrade to the release in between first, and run `stampede upgrade finalize`"
+        "upgrade to the release in between first, and run `stampede upgrade finalize`, as the changelog describes"
     }
 )]
 pub struct UnsupportedVersion {

@@ -33,9 +33,9 @@ pub enum ComparisonMessage {
     /// The digests of all copies.
     Finish(Box<ComparisonResult>),
     /// Like [`Self::Digest`], from a duplicate: a copy that came as an image, and that no comparison has
-    /// found equal to both others since (R55). It needs cluster version 2.
+    /// found equal to both others since (R55).
     DuplicateDigest(ComparisonId, Digest),
-    /// A duplicate asks the primary for a comparison. It needs cluster version 2.
+    /// A duplicate asks the primary for a comparison.
     Request,
 }
 

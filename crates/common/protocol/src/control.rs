@@ -13,7 +13,6 @@ use crate::admin::activity::Activity;
 use crate::admin::status::{HotRow, InDoubtRow, MovePhase};
 use crate::cluster_version::{ClusterVersion, ServerVersions};
 use crate::feed::{FeedBacklog, FeedId};
-use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, Incarnation, LogPosition, PartitionId, ServerId};
 use crate::peer::GrowthLimit;
 use crate::routing::{Route, ServerInfo};
@@ -61,7 +60,7 @@ pub enum AgentMessage {
     Redundancy(Incarnation, Redundancy),
     /// This version is active, and the frames that follow may be written in it (R37).
     ClusterVersion(ClusterVersion),
-    /// The backlogs of these feeds exceed their `max_bytes` in total. It needs cluster version 2.
+    /// The backlogs of these feeds exceed their `max_bytes` in total.
     FullFeeds(Vec<FeedId>),
     /// The answer to [`PlannerMessage::QueryTime`]. It needs cluster version 3.
     AgreedTime {
@@ -177,25 +176,18 @@ pub struct ServerReport {
     /// How often the process has taken a primary role that was not handed over.
     pub failover_count: u64,
     /// Its reachability, and what only a status needs.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub diagnostics: ServerDiagnostics,
     /// Whether the process started with a data directory of this cluster, or a planner has answered it.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub has_joined_before: bool,
     /// The cluster versions of the process.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub versions: ServerVersions,
     /// The version of its program.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub release: String,
     /// The work that a request to one of its primaries causes on each follower, relative to the primary's.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub follower_share: f32,
     /// The largest errors of its workers' clocks, if there are any.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub clock_errors: Option<ClockErrors>,
-    /// The backlogs of its primaries. It is empty below cluster version 2.
-    #[serde(deserialize_with = "read_trailing_field")]
+    /// The backlogs of its primaries.
     pub feed_backlogs: Vec<FeedBacklog>,
 }
 

@@ -61,7 +61,7 @@ pub enum FeedRequest {
     /// Ends the suspension of the named feed, which follows a restore or a lossy recovery. With an index, it
     /// answers `condition_failed` unless that is [`SuspensionState::data_loss_index`].
     Resume(String, #[serde(deserialize_with = "read_trailing_field")] Option<LogIndex>),
-    /// The result is the [`SuspensionState`] of the named feed. Release 0.2.0 answers `invalid_request`.
+    /// The result is the [`SuspensionState`] of the named feed.
     InspectSuspension(String),
 }
 

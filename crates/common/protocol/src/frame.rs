@@ -3,6 +3,9 @@
 //! A frame is the body length (`u32`), the addressed partition (`u16`), both little-endian, and a
 //! body in the postcard format. A server routes a frame to a worker by its header alone.
 
+use std::marker::PhantomData;
+
+use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::id::PartitionId;
@@ -122,11 +125,37 @@ pub fn decode_next<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, Fr
     Ok(value)
 }
 
-/// Deserializes the last field of a value, which has its default if the input ends before it.
+/// The content of a variant that was removed. Postcard numbers variants by position, so the variant stays, but it
+/// can be neither created nor decoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Removed {}
+
+/// Deserializes a field at the end of a postcard message, which has its default if the input ends before it.
+/// A field that is malformed or cut short is an error.
+#[inline]
 pub fn read_trailing_field<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
     input: D,
 ) -> Result<T, D::Error> {
-    Ok(T::deserialize(input).unwrap_or_default())
+    input.deserialize_tuple(1, TrailingFieldVisitor(PhantomData))
+}
+
+struct TrailingFieldVisitor<T>(PhantomData<T>);
+
+impl<'a, T: Deserialize<'a> + Default> Visitor<'a> for TrailingFieldVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a field, or the end of the message")
+    }
+
+    #[inline]
+    fn visit_seq<A: SeqAccess<'a>>(self, mut tuple: A) -> Result<T, A::Error> {
+        // Postcard gives no hint if the input has fewer bytes than the tuple has elements.
+        match tuple.size_hint() {
+            Some(_) => Ok(tuple.next_element()?.unwrap_or_default()),
+            None => Ok(T::default()),
+        }
+    }
 }
 
 struct AppendFlavor<'a>(&'a mut Vec<u8>);
@@ -155,5 +184,21 @@ impl postcard::ser_flavors::Flavor for AppendFlavor<'_> {
 
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trailing_field_is_optional_but_not_lenient() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Message(u8, #[serde(deserialize_with = "read_trailing_field")] Option<u16>);
+        assert_eq!(decode(&[7]).ok(), Some(Message(7, None)));
+        assert_eq!(decode(&[7, 1, 0x80, 1]).ok(), Some(Message(7, Some(128))));
+        for bytes in [&[7, 1][..], &[7, 1, 0x80], &[7, 2, 1]] {
+            assert!(decode::<Message>(bytes).is_err(), "{bytes:?}");
+        }
     }
 }

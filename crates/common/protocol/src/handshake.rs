@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster_version::ServerVersions;
 use crate::error::Error;
-use crate::frame::read_trailing_field;
 use crate::frame::{FrameError, decode, decode_next};
 use crate::id::{Incarnation, ServerId};
 use crate::routing::{ClusterInfo, ServerInfo};
@@ -119,8 +118,7 @@ pub struct ServerIdentity {
     /// The durability of the process. Servers that differ in it refuse each other, because the
     /// acknowledgement of a copy in memory would count as that of a copy on disk.
     pub durability: Durability,
-    /// The cluster versions of the process. A reply from before release 0.2.0 ends before this field.
-    #[serde(deserialize_with = "read_trailing_field")]
+    /// The cluster versions of the process.
     pub versions: ServerVersions,
     /// A [reading](crate::client::RequestBody::GetClock) of the process's clock. It is sent only after a
     /// [`HelloReply`], so that the first write on a connection has a deadline without another round trip.

@@ -11,9 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use self::date::{GeneratedKey, KeyDate};
 pub use self::digest::{Digest, compute_digests};
 pub(crate) use self::row::validate_key_row;
-pub use self::row::{
-    is_failure, read_digest, read_recorded_error, read_retained_results, require_stated_scope,
-};
+pub use self::row::{is_failure, read_digest, read_recorded_error, read_retained_results};
 use crate::error::{Error, ErrorCode};
 
 use crate::Operation;
@@ -23,8 +21,6 @@ use crate::id::LogIndex;
 pub const KEY_TABLE: &str = "$keys";
 /// The field of a key's row with the start of the period of its first `aborted` answer, in Unix ms.
 pub const PERIOD_START_FIELD: &str = "period_start_ms";
-/// The field with the same time on the clock of the key's partition. It can be negative.
-pub const PERIOD_START_CLOCK_FIELD: &str = "period_start_clock_ms";
 /// The field of a key's row with the digest of the request's operations. A cancellation has none.
 pub const DIGEST_FIELD: &str = "digest";
 /// The field with the encoded results of a commit under `retain_results`.
@@ -108,40 +104,21 @@ pub enum KeyStatus {
     },
 }
 
-/// How far back the absence of a key proves that no transaction committed under it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyHorizon {
-    /// No key that was written within this period has expired.
-    pub unexpired_period: Duration,
-    /// The time since the last restore or forced recovery, which may have lost keys.
-    pub time_since_recovery: Option<Duration>,
-    /// The time since the last import of an export, or lossy recovery of another partition.
-    pub time_since_key_loss: Option<Duration>,
-}
-
-/// What a partition knows about one key, for a client of release 0.1, which derives the status itself.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The answer to [`InspectKey`](crate::transaction::TransactionRequest::InspectKey).
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct KeyReport<'a> {
-    /// The key's row, unless it is absent or has been deleted.
+    /// Release 0.3.0 sends the key's row here, and no client reads it.
     #[serde(borrow)]
-    pub row: Option<KeyRow<'a>>,
-    /// Whether a request has deleted the expired row of a commit within about the last minute.
+    unused_row: Option<(LogIndex, u64, &'a serde_bytes::Bytes)>,
+    /// Whether the key may have committed although it has no row.
     pub has_expired_commit: bool,
-    /// How far back the partition has every key.
-    pub horizon: KeyHorizon,
-    /// The time since `init` or an import into the unused cluster, if it is recorded. An older request may
-    /// have gone to another cluster.
-    pub cluster_age: Option<Duration>,
+    /// The clients of release 0.3.0 decode these, and do not read them.
+    unused_periods: (Duration, [Option<Duration>; 3]),
 }
 
-/// The stored row of a key.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct KeyRow<'a> {
-    /// The version of the row.
-    pub version: LogIndex,
-    /// The remaining lifetime, or 0 if the row is overdue.
-    pub ttl_ms: u64,
-    /// The encoded row.
-    #[serde(with = "serde_bytes")]
-    pub fields: &'a [u8],
+impl KeyReport<'_> {
+    /// Creates a report.
+    pub fn new(has_expired_commit: bool) -> Self {
+        Self { has_expired_commit, ..Self::default() }
+    }
 }

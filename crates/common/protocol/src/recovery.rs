@@ -84,11 +84,9 @@ pub const RESTORE_COMMAND_BIT: u64 = 1 << 63;
 pub struct RestoreReadiness {
     /// Whether the partition refuses requests until it is restored.
     pub is_awaiting_restore: bool,
-    /// Whether it retains the outcome of a committed write other than a key's failure, or `None` in release 0.2.0.
-    #[serde(deserialize_with = "read_trailing_field")]
+    /// Whether it retains the outcome of a committed write other than a key's failure.
     pub has_commits: Option<bool>,
     /// The restore that it awaits.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub awaited_id: Option<u64>,
 }
 
@@ -201,23 +199,17 @@ pub struct ReplicaStatus {
     /// The [`RestoreRequest::stream_id`] of the last restore that the log includes.
     pub restore_stream_id: Option<u64>,
     /// The forced recoveries behind the log.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub recovery_history: RecoveryHistory,
     /// The wall clock of the server's host, if it reports one. With the agreed time (R70), one clock could get
     /// several votes in a command's median.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub unix_time: Option<Duration>,
     /// The first log index of the last restore, minus its Unix time in microseconds.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub version_clock_offset: Option<u64>,
     /// At least the timestamp of every commit in the state.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub max_timestamp: CommitTimestamp,
     /// See [`Vote::may_be_left_out`](crate::replication::Vote::may_be_left_out).
-    #[serde(deserialize_with = "read_trailing_field")]
     pub may_be_left_out: bool,
     /// The recoveries outside of the log that this process has compared it with (R22).
-    #[serde(deserialize_with = "read_trailing_field")]
     pub observed_recoveries: BTreeSet<RecoveryId>,
     /// The restart elections that the state includes (R36).
     #[serde(

@@ -57,7 +57,7 @@ pub enum ReplicationMessage {
         position: LogPosition,
         /// The last round that the primary had started when it decided the removal.
         round: u64,
-        /// The index of that configuration (R36). It needs cluster version 2.
+        /// The index of that configuration (R36).
         #[serde(deserialize_with = "read_trailing_field", skip_serializing_if = "Option::is_none")]
         configuration_index: Option<LogIndex>,
         /// The restart elections up to `position` (R36). It is empty without `configuration_index`.
@@ -77,7 +77,7 @@ pub enum ReplicationMessage {
         recovery: RecoveryId,
         /// The lineage of the receiver's log.
         lineage: Lineage,
-        /// The last entry and the highest commit timestamp of the sender's copy. It needs cluster version 2.
+        /// The last entry and the highest commit timestamp of the sender's copy.
         #[serde(deserialize_with = "read_trailing_field", skip_serializing_if = "Option::is_none")]
         log_end: Option<(LogPosition, CommitTimestamp)>,
     },
@@ -101,8 +101,7 @@ pub enum ReplicationMessage {
     QueryRole(Epoch),
     /// The sender is no longer the primary of this epoch.
     Resigned(Epoch),
-    /// Asks the primary for its restart elections, before the sender accepts its entries (R36). It needs cluster
-    /// version 2.
+    /// Asks the primary for its restart elections, before the sender accepts its entries (R36).
     QueryRestartHistory {
         /// The last and the committed position of the sender's log.
         positions: [LogPosition; 2],
@@ -254,7 +253,7 @@ pub struct Vote {
     /// Whether the voter may have forgotten a vote or an acknowledged entry.
     pub is_no_state: bool,
     /// Whether the voter was paused for long enough for a recovery to leave it out, and has had no primary
-    /// since (R19). It needs cluster version 2.
+    /// since (R19).
     #[serde(deserialize_with = "read_trailing_field", skip_serializing_if = "std::ops::Not::not")]
     pub may_be_left_out: bool,
 }

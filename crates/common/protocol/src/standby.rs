@@ -5,7 +5,6 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_version::ClusterVersion;
-use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, ClusterId, LogIndex};
 use crate::log_read::{Cut, PartitionPosition};
 use crate::recovery::RestoreMetadata;
@@ -40,8 +39,7 @@ pub enum StandbyRequest<'a> {
     Complete,
     /// Makes a serving partition refuse all transactions, or ends that. A claimed fence refuses both.
     SetFenced(bool),
-    /// Makes an unclaimed fence permanent, and names the one cluster that may continue the partition. It needs
-    /// [`ClusterVersion::SECOND`].
+    /// Makes an unclaimed fence permanent, and names the one cluster that may continue the partition.
     ClaimFence {
         /// See [`RoleReport::successor`].
         successor: ClusterId,
@@ -55,7 +53,7 @@ pub enum StandbyRequest<'a> {
         /// How the partition continues. [`Opening::is_lossless`] has no effect.
         opening: Opening,
     },
-    /// Stores the connection string of a standby's source. It needs [`ClusterVersion::SECOND`].
+    /// Stores the connection string of a standby's source.
     SetSourceAddresses(&'a str),
     /// A part of an encoded request that exceeds a frame. The primary keeps the parts in memory, and handles the
     /// request with the last one.
@@ -67,8 +65,7 @@ pub enum StandbyRequest<'a> {
         /// The highest cut that every partition has staged.
         common_cut: Option<CommitTimestamp>,
     },
-    /// Clears [`Promotion::is_lossless`], suspends the feeds, and records that the source may still commit. It needs
-    /// [`ClusterVersion::SECOND`].
+    /// Clears [`Promotion::is_lossless`], suspends the feeds, and records that the source may still commit.
     RecordLoss,
 }
 
@@ -135,8 +132,7 @@ pub struct Opening {
     pub metadata: RestoreMetadata,
     /// Whether the cut holds everything up to the fence of the source, so that no feed is suspended.
     pub is_lossless: bool,
-    /// A generation above those of the source's ids, or 0 in release 0.2.0.
-    #[serde(deserialize_with = "read_trailing_field")]
+    /// A generation above those of the source's ids.
     pub client_generation: ClientGeneration,
 }
 
@@ -151,26 +147,19 @@ pub struct RoleReport {
     pub has_work: bool,
     /// What the last restore of the source has recorded, as far as it is applied.
     pub source_metadata: RestoreMetadata,
-    /// The active version of the primary, or 0 in release 0.2.0.
-    #[serde(deserialize_with = "read_trailing_field")]
+    /// The active version of the primary.
     pub cluster_version: ClusterVersion,
     /// The cluster that has claimed the fence of the partition.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub successor: Option<ClusterId>,
     /// The last value of [`StandbyRequest::SetSourceAddresses`]. It outlasts the promotion.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub source_addresses: Option<String>,
     /// The [`Self::successor`] of a standby's source, as far as it is applied.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub source_successor: Option<ClusterId>,
-    /// What has opened the partition, until [`StandbyRequest::Complete`]. It needs [`ClusterVersion::SECOND`].
-    #[serde(deserialize_with = "read_trailing_field")]
+    /// What has opened the partition, until [`StandbyRequest::Complete`].
     pub incomplete_opening: Option<OpeningCause>,
     /// The commit clock of the primary.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub clock: CommitTimestamp,
     /// A lower bound of the age of [`StandbyState::applied_cut`], in monotonic time.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub min_cut_age: std::time::Duration,
 }
 

@@ -10,8 +10,7 @@ use crate::encoding::{
     write_slice_with, write_varint,
 };
 use crate::error::Error;
-use crate::frame::FrameError;
-use crate::frame::read_trailing_field;
+use crate::frame::{FrameError, Removed, read_trailing_field};
 use crate::id::{LogIndex, PartitionId, TransactionId};
 use crate::idempotency::SettleKey;
 use crate::operation::write_bound_on_expire;
@@ -40,15 +39,14 @@ pub enum TransactionRequest<'a> {
     QueryStatus(QueriedId),
     /// Queues for short, expiring reservations on rows of the addressed partition.
     Reserve(#[serde(borrow)] Reserve<'a>),
-    /// Only the backups of release 0.1 send this. It is refused.
-    LogMarker(u64),
+    /// Reserves the number of a removed request.
+    Removed3(Removed),
     /// Waits until no other scheduled transaction holds any of these rows, which may lie in any
     /// partitions. Answered by [`TransactionResponse::Committed`] without results, or by `conflict`
     /// after half of `timeout_ms`. No operations release the rows.
     Schedule(#[serde(borrow)] Reserve<'a>),
-    /// Answered by [`TransactionResponse::Committed`], whose results are the partition's encoded
-    /// [`KeyHorizon`](crate::idempotency::KeyHorizon).
-    GetKeyHorizon,
+    /// Answered by [`TransactionResponse::Committed`] after a round, like a read. It counts as no transaction.
+    ConfirmPrimary,
     /// Answered by [`TransactionResponse::Committed`], whose results are an encoded
     /// [`PartitionPage`](crate::table_scan::PartitionPage).
     ScanTable(#[serde(borrow)] TableScanRequest<'a>),
@@ -68,8 +66,8 @@ pub enum TransactionRequest<'a> {
     },
     /// Prepares the addressed partition's share of a direct attempt. Its vote goes to the home (R16).
     Prepare(#[serde(borrow)] DirectPrepare<'a>),
-    /// Only release 0.1 sends this. It is [`Self::RaiseKeyFloor`] by the primary's own clock.
-    RecordKeyLoss,
+    /// Reserves the number of a removed request.
+    Removed10(Removed),
     /// Like [`Self::Reserve`], but its results may be outdated, so the client must validate them.
     /// They are committed, and leave without a replication round if possible (R21).
     ReserveUnconfirmed(#[serde(borrow)] Reserve<'a>),
@@ -79,12 +77,12 @@ pub enum TransactionRequest<'a> {
     /// Answered by [`TransactionResponse::Committed`], whose results are an encoded
     /// [`RestoreReadiness`](crate::recovery::RestoreReadiness). They start with a `bool`.
     IsAwaitingRestore,
-    /// Only release 0.1 sends this. The answer is always `false`, so that it sends [`Self::RecordImport`].
-    HasCommittedKeys,
-    /// Like [`Self::RecordKeyLoss`], but the UUIDs of requests that are under way stay above the floor.
-    RecordImport,
-    /// Like [`Self::LogMarker`].
-    SendMarker(PartitionId),
+    /// Reserves the number of a removed request.
+    Removed14(Removed),
+    /// Reserves the number of a removed request.
+    Removed15(Removed),
+    /// Reserves the number of a removed request.
+    Removed16(Removed),
     /// Answered by [`TransactionResponse::Committed`], whose results are an encoded
     /// [`KeyStatus`](crate::idempotency::KeyStatus).
     SettleKey(#[serde(borrow)] SettleKey<'a>),

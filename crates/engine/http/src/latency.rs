@@ -66,7 +66,7 @@ pub(crate) async fn measure_latency(
 /// Queries the primary of `partition`, which answers as it does a read, but counts no transaction. Returns the
 /// latency and whether the query failed.
 async fn run_probe(client: Client, partition: PartitionId) -> (Duration, bool) {
-    let body = RequestBody::Transaction(TransactionRequest::GetKeyHorizon);
+    let body = RequestBody::Transaction(TransactionRequest::ConfirmPrimary);
     let start = Instant::now();
     let response = client.call_with(Target::Primary(partition), &body, Some(PROBE_TIMEOUT)).await;
     let is_answered = response.is_ok_and(|response| {

@@ -36,7 +36,7 @@ pub(crate) enum Record {
     },
     Placement(PartitionId, Placement),
     Outage(ServerId, Outage),
-    /// A recent capacity of the server. It needs [`ClusterVersion::SECOND`].
+    /// A recent capacity of the server.
     Capacity(ServerId, Option<(u64, GrowthLimit)>),
 }
 

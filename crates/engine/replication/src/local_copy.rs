@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use stampede_mutation::is_mutated;
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::{ImageAction, ImageEnd, ImagePart, ImageRequest};
 use stampede_protocol::log_read::LOG_READERS_GROUP;
@@ -387,8 +386,7 @@ impl LocalCopy {
         let Some((state, writer)) = self.receiver.take_image() else { return };
         context.record_mark(Mark::ImageInstalled);
         self.install_image(state, end, context);
-        self.comparator.is_duplicate = context.cluster.cluster_version >= ClusterVersion::SECOND
-            && !is_mutated("duplicate-outvotes-a-copy");
+        self.comparator.is_duplicate = !is_mutated("duplicate-outvotes-a-copy");
         self.switch_to_image(
             writer,
             &DiskRecord::Image(ImagePart::End(*end)),

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use stampede_base::Turn;
 use stampede_mutation::is_mutated;
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use stampede_protocol::mutation::{Mutation, Space};
@@ -119,7 +118,6 @@ impl LocalCopy {
         let recovery = self.read_recovery_history().last_recovery;
         self.apply_committed(usize::MAX);
         let log_end = (self.get_left_out_timestamp(lineage))
-            .filter(|_| context.cluster.cluster_version >= ClusterVersion::SECOND)
             .map(|timestamp| (self.log.get_last_position(), timestamp));
         let is_confirmed = recovery.is_initial() && log_end.is_none();
         if !is_confirmed {
@@ -183,16 +181,13 @@ impl Replica {
 
     /// Gives up the primary role or a candidacy. The pre-votes that follow ask every member for its epoch.
     pub fn resign_after_pause(&mut self, duration: Duration, context: &mut Context<'_>) {
-        if context.cluster.cluster_version >= ClusterVersion::SECOND {
-            let (epoch, clock) = (self.get_epoch(), context.turn.commit_clock.get_latest());
-            let start_timestamp =
-                CommitTimestamp(clock.0.saturating_sub(duration.as_nanos() as u64));
-            let primary_start_timestamp = (self.consensus.get_primary().map(|_| start_timestamp))
-                .or(self.copy.get_primary_pause_timestamp());
-            let end_time = context.cluster.voting_resumes_at;
-            self.copy.last_pause =
-                Some(Pause { epoch, end_time, has_later_contact: false, primary_start_timestamp });
-        }
+        let (epoch, clock) = (self.get_epoch(), context.turn.commit_clock.get_latest());
+        let start_timestamp = CommitTimestamp(clock.0.saturating_sub(duration.as_nanos() as u64));
+        let primary_start_timestamp = (self.consensus.get_primary().map(|_| start_timestamp))
+            .or(self.copy.get_primary_pause_timestamp());
+        let end_time = context.cluster.voting_resumes_at;
+        self.copy.last_pause =
+            Some(Pause { epoch, end_time, has_later_contact: false, primary_start_timestamp });
         if self.consensus.get_follower_mut().is_none() {
             self.consensus.restart_campaign(&mut self.copy, context);
         }

@@ -1,6 +1,5 @@
 //! The metadata record of a log's restart elections, which identifies a group from old disks (R36).
 
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClusterId, LogIndex};
 use stampede_protocol::mutation::{Mutation, Space};
@@ -38,30 +37,25 @@ pub(crate) fn encode_restart_record(
     state: &PartitionState,
     index: LogIndex,
     view: View<'_>,
-) -> Option<Vec<u8>> {
-    if view.cluster.cluster_version < ClusterVersion::SECOND {
-        return None;
-    }
+) -> Vec<u8> {
     let mut history = read_restart_history(state, view);
     let (winner, max_timestamp) = (view.turn.member.incarnation, state.get_max_timestamp());
     history.record_election(RestartElection { index, winner, max_timestamp });
     let mut value = Vec::new();
     encode(&mut value, &(RECORD_TAG, get_cluster_id(view), history));
-    Some(value)
+    value
 }
 
 /// Logs the restart election that `primary` has won.
 pub(crate) fn log_restart_election(mut primary: PrimaryHandle<'_>, context: &Context<'_>) {
-    if let Some(value) =
-        encode_restart_record(primary.get_state(), primary.get_next_index(), context.get_view())
-    {
-        let (space, group) = (Space::Metadata, RESTART_GROUP);
-        primary.open_entry().write_mutation(Mutation {
-            space,
-            group,
-            sort_key: &[],
-            value: Some(&value),
-        });
-        primary.finish_entry();
-    }
+    let value =
+        encode_restart_record(primary.get_state(), primary.get_next_index(), context.get_view());
+    let (space, group) = (Space::Metadata, RESTART_GROUP);
+    primary.open_entry().write_mutation(Mutation {
+        space,
+        group,
+        sort_key: &[],
+        value: Some(&value),
+    });
+    primary.finish_entry();
 }

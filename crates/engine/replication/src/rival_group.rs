@@ -2,7 +2,6 @@
 //!
 //! Its epoch may be the higher one, so the order of positions does not show that its log lacks them.
 
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::mutation::VersionedMutation;
@@ -138,10 +137,8 @@ impl Replica {
         let is_same_group = configuration.has_member(primary)
             && configuration.has_member(context.turn.member)
             && positions[0].epoch.get_lineage() == epoch.get_lineage();
-        let is_admitted = is_same_group
-            || epoch < copy.get_epoch()
-            || epoch == copy.restart_comparison_epoch
-            || context.cluster.cluster_version < ClusterVersion::SECOND;
+        let is_admitted =
+            is_same_group || epoch < copy.get_epoch() || epoch == copy.restart_comparison_epoch;
         if !is_admitted {
             self.observe_epoch(epoch, context);
             let query = ReplicationMessage::QueryRestartHistory { positions };

@@ -92,12 +92,6 @@ pub enum ServerError {
     /// The cluster runs at a version that this release does not support.
     #[error(transparent)]
     UnsupportedVersion(#[from] UnsupportedVersion),
-    /// A server from before release 0.2.0 runs, and could no longer be joined after a conversion.
-    #[error(
-        "server {0} at {1} runs a release before 0.2.0, so the data directory is left unchanged; stop \
-         all servers before starting this release on any"
-    )]
-    EarlierRelease(ServerId, String),
     /// A running server of the cluster has the same id.
     #[error("{0}; stop that one first, or start this one with an empty data directory and no --id")]
     DuplicateId(String),

@@ -239,8 +239,8 @@ impl Engine {
             TransactionRequest::Schedule(schedule) => {
                 interactive::handle_schedule(context, caller, schedule)
             }
-            TransactionRequest::GetKeyHorizon => {
-                bulk_requests::hold_value(context, caller, keys::get_partition_horizon(context));
+            TransactionRequest::ConfirmPrimary => {
+                bulk_requests::hold_value(context, caller, ());
                 Ok(())
             }
             TransactionRequest::SettleKey(ref query) => keys::settle_key(context, caller, query),
@@ -259,12 +259,6 @@ impl Engine {
                     last_stream_id,
                     expected_id,
                 )
-            }
-            TransactionRequest::RecordKeyLoss => {
-                keys::record_loss(context);
-                context.finish_dated_entry();
-                bulk_requests::hold_value(context, caller, ());
-                Ok(())
             }
             // The floors of a standby are those of its source, and its promotion raises them.
             TransactionRequest::RaiseKeyFloor(_)
@@ -291,19 +285,11 @@ impl Engine {
                 bulk_requests::hold_value(context, caller, context.messenger.turn.unix_time);
                 Ok(())
             }
-            TransactionRequest::HasCommittedKeys => {
-                bulk_requests::hold_value(context, caller, false);
-                Ok(())
-            }
-            TransactionRequest::RecordImport => {
-                keys::record_earlier_loss(context);
-                context.finish_dated_entry();
-                bulk_requests::hold_value(context, caller, ());
-                Ok(())
-            }
-            TransactionRequest::LogMarker(_) | TransactionRequest::SendMarker(_) => {
-                Err(log_readers::create_marker_error())
-            }
+            TransactionRequest::Removed3(removed)
+            | TransactionRequest::Removed10(removed)
+            | TransactionRequest::Removed14(removed)
+            | TransactionRequest::Removed15(removed)
+            | TransactionRequest::Removed16(removed) => match removed {},
             TransactionRequest::ReadLog(bytes) => {
                 log_readers::handle_log_read(context, caller, bytes)
             }
@@ -536,7 +522,6 @@ fn check_request(context: &Context, request: &TransactionRequest) -> Result<(), 
             | TransactionRequest::SetAwaitingRestore { .. }
             | TransactionRequest::IsAwaitingRestore
             | TransactionRequest::Feed(_)
-            | TransactionRequest::RecordKeyLoss
             | TransactionRequest::RaiseKeyFloor(_)
             | TransactionRequest::GetUnixTime
     ) {

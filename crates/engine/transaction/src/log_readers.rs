@@ -16,8 +16,7 @@ use stampede_partition::metadata::{
     LOG_READERS_GROUP, ReaderName, delete_record, read_metadata, to_key, write_metadata,
 };
 use stampede_protocol::cluster_version::ClusterVersion;
-use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::RELEASE_MISMATCH_HINT;
+use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::image::check_table_selection;
 use stampede_protocol::log_read::{
@@ -172,14 +171,6 @@ pub(crate) fn inherit_leases(context: &mut Context) {
 pub(crate) fn expire_leases(context: &mut Context) {
     let now = context.now;
     remove_leases(context, |lease| now - lease.renewed_at >= LOG_LEASE_DURATION);
-}
-
-/// Returns the answer to a command of an earlier release.
-pub(crate) fn create_marker_error() -> Error {
-    Error::new(
-        ErrorCode::InvalidRequest,
-        format!("the server logs no backup markers; {RELEASE_MISMATCH_HINT}"),
-    )
 }
 
 fn renew_lease(

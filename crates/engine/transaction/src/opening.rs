@@ -6,7 +6,6 @@ use stampede_partition::metadata::{
     INCOMPLETE_OPENING_GROUP, SEEN_GENERATION_GROUP, delete_record, read_metadata, to_key,
     write_metadata,
 };
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::recovery::RESTORE_TIME_GROUP;
@@ -41,9 +40,7 @@ pub(crate) fn adopt_opening_generation(context: &mut Context) {
 
 /// Adds to the open entry that the command has steps left, which its repetition must take.
 pub(crate) fn record_incomplete_opening(context: &mut Context) {
-    if context.messenger.view.cluster_version >= ClusterVersion::SECOND {
-        write_metadata(&mut context.primary, INCOMPLETE_OPENING_GROUP, &());
-    }
+    write_metadata(&mut context.primary, INCOMPLETE_OPENING_GROUP, &());
 }
 
 /// Logs that the command has ended.

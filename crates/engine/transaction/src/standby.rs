@@ -9,7 +9,6 @@ use stampede_mutation::is_mutated;
 use stampede_partition::feed::iterate_current_cursors;
 use stampede_partition::metadata::{ROLE_GROUP, SEEN_GENERATION_GROUP, read_metadata, to_key};
 use stampede_partition::standby::{ImportEntry, create_invalid_error, replay, staging};
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode, read_trailing_field};
 use stampede_protocol::id::{ClusterId, LogIndex};
@@ -37,7 +36,7 @@ use crate::service::Timer;
 /// Exceeds the length of a connection string with 1,000 host names.
 const MAX_SOURCE_ADDRESS_BYTES: usize = 512 << 10;
 
-/// The record of [`ROLE_GROUP`]. A reader of the [`Role`] alone, such as a standby of 0.2.0, ignores the rest.
+/// The record of [`ROLE_GROUP`]. A reader of the [`Role`] alone ignores the rest.
 #[derive(Clone, Default, PartialEq, Deserialize)]
 struct RoleRecord {
     role: Role,
@@ -279,7 +278,6 @@ fn apply_request(
         (StandbyRequest::SetFenced(true), Role::Serving | Role::Promoted(_)) => {
             role = Role::Fenced(context.issue_timestamp());
         }
-        // A switchover of release 0.2.0 would take a claimed fence for its own.
         (StandbyRequest::SetFenced(_), _) if let Some(successor) = successor => {
             return Err(create_invalid_error(format!("cluster {successor} has claimed the fence")));
         }
@@ -288,11 +286,9 @@ fn apply_request(
             StandbyRequest::ClaimFence { successor: claimant, max_timestamp },
             Role::Fenced(fence),
         ) if *fence <= max_timestamp => {
-            check_cluster_version(context)?;
             successor.get_or_insert(claimant);
         }
         (StandbyRequest::SetSourceAddresses(addresses), Role::Standby(_)) => {
-            check_cluster_version(context)?;
             if addresses.len() > MAX_SOURCE_ADDRESS_BYTES {
                 let message = format!("the addresses exceed {MAX_SOURCE_ADDRESS_BYTES} bytes");
                 return Err(create_invalid_error(message));
@@ -303,15 +299,6 @@ fn apply_request(
         _ => {}
     }
     Ok(RoleRecord { role, successor })
-}
-
-/// Refuses a record that release 0.2.0 would ignore (R37).
-fn check_cluster_version(context: &Context) -> Result<(), Error> {
-    if context.messenger.view.cluster_version < ClusterVersion::SECOND {
-        let message = "the request needs cluster version 2; run `stampede upgrade finalize`";
-        return Err(Error::new(ErrorCode::Unavailable, message));
-    }
-    Ok(())
 }
 
 fn stage_part(

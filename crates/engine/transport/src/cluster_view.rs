@@ -52,7 +52,7 @@ impl ClusterView {
             routing: RoutingTable { servers: [(info.id, info.clone())].into(), routes: Vec::new() },
             info,
             cluster: None,
-            cluster_version: ClusterVersion::FIRST,
+            cluster_version: ClusterVersion::SECOND,
             client_generation: None,
             expected_cluster_name: None,
             peer_socket_addresses: BTreeMap::new(),

@@ -189,21 +189,9 @@ impl Client {
         }
         loop {
             let scope = scope.to_vec();
-            let generate = move |machine: &mut Machine| {
-                (
-                    machine.generate_fresh_key(&scope),
-                    machine.has_unversioned_server && !scope.is_empty(),
-                )
-            };
-            match self.access_machine(generate).await? {
-                (Some(key), false) => return Ok(key),
-                // Their HTTP API ignores the scope in a name, so a resend through it would commit again.
-                (Some(_), true) => {
-                    let message = "a generated key with a scope needs servers of this client's release, \
-                                   but they run an earlier one; omit scope, or upgrade the servers first";
-                    return Err(Error::new(ErrorCode::Unavailable, message));
-                }
-                (None, _) => self.wait_until_ready(timeout).await?,
+            match self.access_machine(move |machine| machine.generate_fresh_key(&scope)).await? {
+                Some(key) => return Ok(key),
+                None => self.wait_until_ready(timeout).await?,
             }
         }
     }

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::feed::{FeedRequest, ReadOptions, SuspensionState, validate_feed_name};
+use stampede_protocol::feed::{FeedRequest, SuspensionState, validate_feed_name};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::PartitionId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -137,18 +137,7 @@ impl Client {
         partition: PartitionId,
         name: String,
     ) -> Result<SuspensionState, Error> {
-        match self.call_feed(partition, &FeedRequest::InspectSuspension(name.clone())).await {
-            Err(error) if error.code == ErrorCode::InvalidRequest => {}
-            results => return decode_results(&results?),
-        }
-        // A server of release 0.2.0 tells only whether the feed is suspended.
-        let options = ReadOptions::default();
-        let request = FeedRequest::Advance { name, receipt: None, needs_page: false, options };
-        let is_suspended = match self.call_feed(partition, &request).await {
-            Err(error) if error.code == ErrorCode::ConditionFailed => true,
-            results => results.map(|_| false)?,
-        };
-        Ok(SuspensionState { is_suspended, data_loss_index: 0 })
+        decode_results(&self.call_feed(partition, &FeedRequest::InspectSuspension(name)).await?)
     }
 }
 

@@ -48,7 +48,7 @@ impl KeyClaim {
         validate_key_length("idempotency_key", &key.name)?;
         if let Some(scope) = key.get_scope().filter(|scope| !scope.is_empty()) {
             validate_key_length("key_scope", scope)?;
-            // Release 0.2 refuses this for an extended name too, and would call a commit aborted.
+            // The row of an extended name also has the scope in that name.
             if GeneratedKey::parse_layout(&key.name).is_some_and(|own| own.scope != Some(scope)) {
                 let message = format!(
                     "key_scope {} is not the scope in the name of idempotency_key {}; omit it",

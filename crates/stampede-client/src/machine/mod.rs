@@ -130,8 +130,6 @@ pub struct ClientMachine<T> {
     current_call: Option<CallId>,
     contended_rows: ContendedRows,
     cluster_change: ClusterChange,
-    /// Whether the last accepted server is of a release before 0.2.0, which reports no versions.
-    pub(crate) has_unversioned_server: bool,
     /// Holds the operations of a request while it is submitted.
     buffer: Transaction,
     settings: Settings,
@@ -154,7 +152,6 @@ impl<T> ClientMachine<T> {
             current_call: None,
             contended_rows: ContendedRows::default(),
             cluster_change: ClusterChange::default(),
-            has_unversioned_server: false,
             buffer: Transaction::new(),
             settings,
             rng,
@@ -337,10 +334,7 @@ impl<T> ClientMachine<T> {
     /// Reports that the handshake on `connection` has succeeded.
     pub fn handle_connected(&mut self, connection: ConnectionId, identity: &ServerIdentity) {
         match self.check_cluster(connection, identity) {
-            Ok(()) => {
-                self.has_unversioned_server = identity.versions == Default::default();
-                self.executor.handle_connected(connection, identity)
-            }
+            Ok(()) => self.executor.handle_connected(connection, identity),
             Err(error) => self.refuse_connection(connection, error),
         }
     }

@@ -30,7 +30,7 @@ fn busy_client_learns_the_new_address_of_a_restarted_follower() {
 #[test]
 fn call_to_any_server_is_answered_on_a_long_path() {
     let mut harness = Harness::new();
-    let body = RequestBody::Transaction(TransactionRequest::GetKeyHorizon);
+    let body = RequestBody::Transaction(TransactionRequest::ConfirmPrimary);
     harness.machine.call(Target::AnyServer, &body, None, ());
     while !harness.machine.has_completions() {
         let request = harness.take_request();
@@ -49,7 +49,7 @@ fn download_outlasts_its_timeout_only_while_a_response_arrives() {
     for is_receiving in [false, true] {
         let mut harness = Harness::new();
         let mut body = Vec::new();
-        encode(&mut body, &RequestBody::Transaction(TransactionRequest::GetKeyHorizon));
+        encode(&mut body, &RequestBody::Transaction(TransactionRequest::ConfirmPrimary));
         harness.machine.start_download(PartitionId(0), &body, None, Duration::ZERO, ());
         let request = harness.take_request();
         for _ in 0..100 {

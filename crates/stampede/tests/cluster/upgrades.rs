@@ -8,12 +8,11 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use stampede_protocol::cluster_version::{ClusterVersion, VersionRange};
-use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::cluster_version::{ClusterVersion, ServerVersions, VersionRange};
 use stampede_protocol::frame::decode;
-use stampede_protocol::handshake::{Durability, PROTOCOL_VERSION};
+use stampede_protocol::handshake::{Durability, ServerIdentity, create_hello_reply};
 use stampede_protocol::id::{Incarnation, PartitionId};
-use stampede_protocol::routing::{ClusterInfo, ServerInfo};
+use stampede_protocol::routing::ServerInfo;
 use stampede_wal::{LogOptions, OsFileSystem, Recovery};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
@@ -133,33 +132,43 @@ async fn start_of_an_unsupported_release_changes_no_file() {
     }
 }
 
-/// Answers the handshakes on `listener` as a server of peer protocol 4 does.
-async fn act_as_earlier_release(listener: TcpListener, info: ServerInfo, cluster: ClusterInfo) {
+/// Answers the handshakes on `listener` with `identity`.
+async fn act_as_server(listener: TcpListener, identity: ServerIdentity) {
     while let Ok((mut socket, _)) = listener.accept().await {
-        let reply = match decode(&read_body(&mut socket).await).unwrap() {
-            PROTOCOL_VERSION => Ok((&info, Incarnation(1), Some(cluster), Durability::Disk)),
-            _ => Err(Error::new(ErrorCode::InvalidRequest, "protocol_version is not supported")),
-        };
-        socket.write_all(&encode_frame(PartitionId::NONE, &reply)).await.ok();
+        read_body(&mut socket).await;
+        socket
+            .write_all(&encode_frame(PartitionId::NONE, &create_hello_reply(&identity)))
+            .await
+            .ok();
     }
 }
 
 #[tokio::test]
-async fn directory_is_not_converted_beside_a_release_without_cluster_versions() {
-    let mut cluster = install_fixture("format-5").await;
+async fn directory_of_cluster_version_1_opens_only_after_a_full_stop() {
+    let mut cluster = install_fixture("release-0.2.0").await;
     let peer = &cluster.get_servers()[1];
     let file_system = OsFileSystem::open(&peer.data_dir).unwrap();
     let recovery = Recovery::open(file_system, LogOptions::new(true, 0)).unwrap();
-    let cluster_info = decode(recovery.get_cluster_record().unwrap()).unwrap();
+    let version = ClusterVersion(1);
+    let identity = ServerIdentity {
+        info: ServerInfo { id: peer.id, address: peer.address.clone(), ..Default::default() },
+        incarnation: Incarnation(1),
+        cluster: Some(decode(recovery.get_cluster_record().unwrap()).unwrap()),
+        durability: Durability::Disk,
+        versions: ServerVersions {
+            supported: VersionRange { min: version, max: version },
+            active: version,
+        },
+        clock: None,
+    };
     drop(recovery);
-    let info = ServerInfo { id: peer.id, address: peer.address.clone(), ..Default::default() };
-    let listener = TcpListener::bind(&info.address).await.unwrap();
-    let earlier_server = tokio::spawn(act_as_earlier_release(listener, info, cluster_info));
-    assert_start_is_refused(&mut cluster, 0, "runs a release before 0.2.0").await;
+    let listener = TcpListener::bind(&peer.address).await.unwrap();
+    let earlier_server = tokio::spawn(act_as_server(listener, identity));
+    assert_start_is_refused(&mut cluster, 0, "cluster version 1 is active").await;
     earlier_server.abort();
     earlier_server.await.unwrap_err();
 
     cluster.restart_all_and_wait().await;
     let status = run_upgrade_command(&cluster, "status").await;
-    assert_eq!(status["active_version"], ClusterVersion::FIRST.0);
+    assert_eq!(status["active_version"], ClusterVersion::SECOND.0);
 }

@@ -7,7 +7,6 @@ use serde::de::DeserializeOwned;
 use stampede_client::{CallResponse, Client, Target};
 use stampede_protocol::admin::ServerRequest;
 use stampede_protocol::client::{RequestBody, ResponseBody};
-use stampede_protocol::cluster_version::{ClusterVersion, ServerVersions};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
@@ -323,13 +322,4 @@ pub(crate) async fn wait_until<F: Future<Output = Result<bool, Error>>>(
         interval = MAX_POLL_INTERVAL.min(interval * 2);
     }
     Err(create_unavailable_error(format!("waited {timeout:?} until {condition}")))
-}
-
-/// Returns a running server that is not known to support cluster version 2.
-pub(crate) async fn find_outdated_server(client: &Client) -> Result<Option<ServerId>, Error> {
-    let status = client.get_upgrade_status().await?;
-    let is_supported = |versions: ServerVersions| versions.supported.max >= ClusterVersion::SECOND;
-    let outdated = (status.servers.iter())
-        .find(|server| !server.is_down && !server.versions.is_some_and(is_supported));
-    Ok(outdated.map(|server| server.id).filter(|_| status.active_version < ClusterVersion::SECOND))
 }

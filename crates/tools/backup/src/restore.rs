@@ -105,7 +105,6 @@ pub async fn restore_backup(
     if backup_count != cluster_count {
         return Err(BackupError::PartitionCountMismatch { backup_count, cluster_count });
     }
-    client.check_server_release("a restore").await?;
     // Only this settles the intents, and a backup that does not load must change nothing.
     let contents = BackupContents::scan_backup(backup, report).await?;
     contents.check_cluster_version(client).await?;

@@ -40,7 +40,6 @@ impl<'a> RestoreTarget<'a> {
     /// Precedes the reading of a backup. Makes the cluster refuse all work if it is empty, and fails if it has
     /// acknowledged writes, unless `discards_commits`. If this or the restore fails, call [`Self::undo_closing`].
     pub async fn close_partitions(&mut self, discards_commits: bool) -> Result<(), BackupError> {
-        self.client.check_server_release("a restore").await?;
         let mut result = Ok(());
         loop {
             // A client may have written since the last inspection, and another command may have been faster.
@@ -51,9 +50,8 @@ impl<'a> RestoreTarget<'a> {
             check_unused(&partitions, discards_commits).and(result)?;
             let mut changes = Vec::new();
             for &TargetPartition { id, stream_id, readiness, .. } in &partitions {
-                // Servers of release 0.2.0 do not say which restore they await, so nothing could reopen them safely.
-                let is_closable = readiness.has_commits.is_some()
-                    && readiness.awaited_id.is_none_or(|id| id & RESTORE_COMMAND_BIT != 0);
+                let is_closable =
+                    readiness.awaited_id.is_none_or(|id| id & RESTORE_COMMAND_BIT != 0);
                 if is_closable && !self.previous_states.contains_key(&id) {
                     self.previous_states.insert(id, (readiness.awaited_id, stream_id));
                     let request = TransactionRequest::SetAwaitingRestore {

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::ServerId;
 
 use crate::Simulation;
@@ -43,8 +42,7 @@ impl ClockSteps {
     fn set_offset(&mut self, simulation: &mut Simulation, draw_offset: fn(&mut SmallRng) -> i64) {
         let options = simulation.get_options();
         let max_offset = options.settings.max_clock_offset;
-        let compares_clocks = max_offset < Duration::MAX
-            && options.settings.supported_versions.max >= ClusterVersion::SECOND;
+        let compares_clocks = max_offset < Duration::MAX;
         // With skew, the correct clocks are no majority.
         if !options.max_wall_clock_skew.is_zero() || !compares_clocks {
             return;

@@ -17,7 +17,6 @@ use super::status::{
     ServerState, ServerStatus, Severity,
 };
 use crate::control::{PartitionLoad, PartitionReport, ServerDiagnostics, ServerReport, WorkerLoad};
-use crate::frame::read_trailing_field;
 use crate::id::{PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::peer::GrowthLimit;
@@ -74,25 +73,18 @@ pub struct ClusterSnapshot {
     /// The [`ServerReport::failover_count`] of each running server.
     pub failover_counts: BTreeMap<ServerId, u64>,
     /// The [`ServerReport::diagnostics`] of each running server.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub diagnostics: BTreeMap<ServerId, ServerDiagnostics>,
     /// The last [`ServerReport::capacity`] that the planner has of each server, even of one that is down.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub capacities: BTreeMap<ServerId, (u64, GrowthLimit)>,
     /// The servers that count as down because they are still loading their data.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub loading_servers: BTreeMap<ServerId, LoadProgress>,
     /// The servers that get no primaries, because they were slow.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub demoted_servers: BTreeSet<ServerId>,
     /// The [`ServerReport::clock_errors`] of each running server that has any.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub clock_errors: BTreeMap<ServerId, ClockErrors>,
     /// Each running server, paired with each server that it finds unresponsive.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub suspicions: BTreeSet<(ServerId, ServerId)>,
     /// Each draining server that has a copy without a target, with the cause.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub blocked_drains: BTreeMap<ServerId, String>,
 }
 

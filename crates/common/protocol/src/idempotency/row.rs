@@ -3,7 +3,7 @@
 //! Release 0.2 stored any row that a client sent, so the readers do not rely on the validation.
 
 use super::{
-    DIGEST_FIELD, Digest, ERROR_FIELD, GeneratedKey, LABEL_FIELD, RESULTS_FIELD, TABLES_FIELD,
+    DIGEST_FIELD, Digest, ERROR_FIELD, LABEL_FIELD, RESULTS_FIELD, TABLES_FIELD,
     create_cancellation,
 };
 use crate::error::{Error, ErrorCode};
@@ -14,7 +14,7 @@ use crate::limits::{
 };
 use crate::operation::validate_nested_row;
 use crate::result::{read_choice_result, read_get_result, read_scan_result, split_result};
-use crate::{Operation, Placeholder, RowRef, ValueRef, quote_bytes};
+use crate::{Placeholder, RowRef, ValueRef, quote_bytes};
 
 /// Exceeds the largest returned rows together with any message.
 const MAX_ERROR_BYTES: usize = 2 * MAX_RETURNED_ROW_BYTES;
@@ -64,15 +64,12 @@ fn are_results_valid(mut results: &[u8]) -> bool {
     results.is_empty()
 }
 
-/// Checks the `row` that the otherwise valid `insert` stores under a key.
+/// Checks the `row` that an otherwise valid `insert` stores under a key.
 #[inline(never)]
-pub(crate) fn validate_key_row(insert: &Operation, row: RowRef) -> Result<(), Error> {
+pub(crate) fn validate_key_row(row: RowRef) -> Result<(), Error> {
     let is_table =
         |table: ValueRef| table.as_bytes().is_some_and(|name| name.len() <= MAX_TABLE_NAME_BYTES);
-    let (mut has_digest, mut has_error) = (false, false);
     for (field, value) in row.iterate() {
-        has_digest |= field == DIGEST_FIELD;
-        has_error |= field == ERROR_FIELD;
         let is_valid = match (field, value) {
             (DIGEST_FIELD, ValueRef::Bytes(digest)) => digest.len() == size_of::<Digest>(),
             (ERROR_FIELD, ValueRef::Bytes(error)) => decode_error(error).is_some(),
@@ -87,24 +84,9 @@ pub(crate) fn validate_key_row(insert: &Operation, row: RowRef) -> Result<(), Er
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
     }
-    if !has_digest && !has_error {
-        let message = "the row of an idempotency key requires a digest or an error";
+    if read_digest(row).is_none() {
+        let message = "the row of an idempotency key requires a digest";
         return Err(Error::new(ErrorCode::InvalidRequest, message));
     }
-    if has_digest { Ok(()) } else { require_stated_scope(insert) }
-}
-
-/// Fails if a status query of release 0.1 may address the wrong row with `operation`. That release cannot state
-/// that a key has no scope.
-pub fn require_stated_scope(operation: &Operation) -> Result<(), Error> {
-    if !operation.sort_key.is_empty() || GeneratedKey::parse_name(operation.key).is_some() {
-        return Ok(());
-    }
-    let message = format!(
-        "key_scope is required, because no request without one has an outcome under idempotency_key {}; \
-         repeat the query with the key_scope of the request, or with an empty one from a client of release \
-         0.2 or later",
-        quote_bytes(operation.key)
-    );
-    Err(Error::new(ErrorCode::InvalidRequest, message))
+    Ok(())
 }

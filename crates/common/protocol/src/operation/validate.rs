@@ -13,9 +13,7 @@ use crate::encoding::{
     compare_names, is_utf8, quote_bytes, read_record, read_sequence, read_slice,
 };
 use crate::error::{Error, ErrorCode};
-use crate::idempotency::{
-    KEY_TABLE, PERIOD_START_CLOCK_FIELD, PERIOD_START_FIELD, validate_key_row,
-};
+use crate::idempotency::{KEY_TABLE, validate_key_row};
 use crate::limits::*;
 use crate::placeholder::Placeholder;
 use crate::value::{ValueRef, read_for_validation};
@@ -300,8 +298,6 @@ fn check_reserved_table(operation: &Operation) -> Result<(), Error> {
     let is_key_operation = || match operation.kind {
         OperationKind::Get => true,
         OperationKind::Insert => operation.ttl_ms.is_some(),
-        OperationKind::Update if operation.ttl_ms.is_some() => operation.body.is_empty(),
-        OperationKind::Update => is_period_start_update(operation),
         _ => false,
     };
     if !is_reserved_table(operation.table) {
@@ -311,20 +307,7 @@ fn check_reserved_table(operation: &Operation) -> Result<(), Error> {
     if operation.table != KEY_TABLE.as_bytes() || operation.key.is_empty() || !is_key_operation() {
         return check_user_table(operation.table);
     }
-    operation.get_row().map_or(Ok(()), |row| validate_key_row(operation, row))
-}
-
-/// Returns whether `update` only sets [`PERIOD_START_FIELD`], and optionally [`PERIOD_START_CLOCK_FIELD`],
-/// in an existing row. An absent row has version 0, and the packed row of a commit version 1.
-#[cold]
-fn is_period_start_update(update: &Operation) -> bool {
-    let fields = [PERIOD_START_FIELD, PERIOD_START_CLOCK_FIELD].map(str::as_bytes);
-    let is_allowed = |(field, change)| {
-        fields.contains(&field) && matches!(change, Change::Set(ValueRef::Integer(_)))
-    };
-    update.iterate_changes().all(is_allowed)
-        && update.iterate_changes().any(|(field, _)| field == PERIOD_START_FIELD.as_bytes())
-        && update.iterate_conditions().any(|condition| matches!(condition, Condition::Version(2..)))
+    operation.get_row().map_or(Ok(()), validate_key_row)
 }
 
 /// Returns whether `operations` is one small operation on a reserved table.

@@ -214,8 +214,8 @@ impl Principal {
             SettleKey(query) => {
                 self.require_writer().and_then(|()| self.check_key_retention(query.retention_ms))
             }
-            QueryStatus(_) | InspectKey(_) | HasCommittedKeys => self.require_writer(),
-            RecordKeyLoss | RecordImport | RaiseKeyFloor(_) | RecordSource => {
+            QueryStatus(_) | InspectKey(_) => self.require_writer(),
+            RaiseKeyFloor(_) | RecordSource => {
                 self.authorize_command(Capability::Import, "expiring idempotency keys")
             }
             RetireSource(_) => self.authorize_command(Capability::Admin, "retire-source"),
@@ -236,8 +236,8 @@ impl Principal {
                 _ => self.require_capability(Capability::Admin),
             },
             IsAwaitingRestore => self.require_capability(Capability::Admin),
-            LogMarker(_) | SendMarker(_) | GetKeyHorizon | GetUnixTime | Feed(_) | ReadLog(_)
-            | ReleaseLog(_) => Ok(()),
+            Removed3(_) | Removed10(_) | Removed14(_) | Removed15(_) | Removed16(_) => Ok(()),
+            ConfirmPrimary | GetUnixTime | Feed(_) | ReadLog(_) | ReleaseLog(_) => Ok(()),
         }
     }
 
@@ -287,10 +287,6 @@ impl Principal {
                 continue;
             }
             self.require_writer()?;
-            // Only the status queries of release 0.1 update a key, and they supply the answer.
-            if operation.kind == OperationKind::Update {
-                self.require_action(WILDCARD.as_bytes(), RequiredAction::Write)?;
-            }
             self.check_key_retention(operation.ttl_ms.unwrap_or_default())?;
             // Only the read of a key alone is checked against the tables of its retained results.
             if operation.returns_on_failure()

@@ -149,7 +149,7 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
             decide_operations(check, false)
         }
         // These cancel, and what they store is within the reserve of outcomes. The error of an abort is redacted.
-        Request::QueryStatus(..) | Request::InspectKey(_) | Request::HasCommittedKeys => WRITERS,
+        Request::QueryStatus(..) | Request::InspectKey(_) => WRITERS,
         Request::SettleKey(SettleKey {
             key: _,
             sort_key: _,
@@ -198,20 +198,21 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
         }
         // The id of another reader's lease is a random number.
         Request::ReleaseLog(_) => EVERYONE,
-        // These are refused, or return a time.
-        Request::LogMarker(_)
-        | Request::SendMarker(_)
-        | Request::GetKeyHorizon
-        | Request::GetUnixTime => EVERYONE,
+        // These return nothing, or a time.
+        Request::ConfirmPrimary | Request::GetUnixTime => EVERYONE,
         // `authorize_key_floor` bounds the time.
-        Request::RecordKeyLoss
-        | Request::RecordImport
-        | Request::RaiseKeyFloor(..)
-        | Request::RecordSource => &[Grant::Capability(Capability::Import)],
+        Request::RaiseKeyFloor(..) | Request::RecordSource => {
+            &[Grant::Capability(Capability::Import)]
+        }
         Request::SetAwaitingRestore { .. }
         | Request::IsAwaitingRestore
         | Request::Standby(_)
         | Request::RetireSource(..) => ONLY_ADMIN,
+        Request::Removed3(removed)
+        | Request::Removed10(removed)
+        | Request::Removed14(removed)
+        | Request::Removed15(removed)
+        | Request::Removed16(removed) => match removed {},
     }
 }
 
@@ -284,7 +285,9 @@ fn pad_with_zeros(prefix: &[u8]) -> Vec<u8> {
 
 #[test]
 fn each_kind_of_request_needs_its_grant() {
-    let mut decoded_tags = BTreeSet::new();
+    let removed_tags = [3, 10, 14, 15, 16].map(|inner| [0, inner]);
+    assert!(removed_tags.iter().all(|tags| decode::<RequestBody>(&pad_with_zeros(tags)).is_err()));
+    let mut decoded_tags = BTreeSet::from(removed_tags);
     for tags in (0..64).flat_map(|outer| (0..64).map(move |inner| [outer, inner])) {
         // The third byte is the action of an image request, or the presence of an id.
         for bytes in (0..4).map(|third| pad_with_zeros(&[tags[0], tags[1], third])) {

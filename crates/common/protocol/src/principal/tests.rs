@@ -113,13 +113,6 @@ fn every_part_of_an_operation_needs_its_action() {
 }
 
 #[test]
-fn update_of_a_key_needs_write_on_every_table() {
-    let refusal =
-        find_refusal(|transaction| _ = transaction.update((KEY_TABLE, "key")).set_ttl_ms(1));
-    assert!(refusal.is_some_and(|message| message.ends_with(r#"write on table "*""#)));
-}
-
-#[test]
 fn principal_that_only_deletes_stores_one_key_for_at_most_seven_days() {
     let tables = [("carts".into(), vec![Action::Delete])].into();
     let cleaner =

@@ -89,7 +89,7 @@ fn reserved_tables_take_only_the_operations_of_idempotency_keys() {
     let cases: [(Build, bool); _] = [
         (|t| t.get(ROW), true),
         (|t| _ = t.insert(ROW, &Row::new().with("digest", vec![0_u8; 16])).set_ttl_ms(1000), true),
-        (|t| _ = t.update(ROW).set_ttl_ms(1000).if_version(7), true),
+        (|t| _ = t.update(ROW).set_ttl_ms(1000).if_version(7), false),
         (|t| _ = t.insert(ROW, &Row::new()), false),
         (|t| _ = t.update(ROW).set_ttl_ms(1000).remove("error"), false),
         (|t| _ = t.put(ROW, &Row::new()).set_ttl_ms(1000), false),

@@ -20,9 +20,8 @@ pub struct KeyFloor {
     pub undated_clock_ms: Option<u64>,
     /// The time for which later ones are known.
     pub retention_ms: u64,
-    /// No undated key with a shorter retention was written after this time. A query that does not name its
-    /// key cannot find that key's tombstone.
-    pub tombstone_clock_ms: Option<u64>,
+    /// It is no longer used, but the fields after it need its position.
+    pub unused_clock_ms: Option<u64>,
     /// Earlier requests may have gone to another cluster. They execute, but a query does not abort them.
     pub history_start: ClockPair,
     /// When the floor was created. Keys of release 0.1 expire without raising it.

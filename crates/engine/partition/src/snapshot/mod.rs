@@ -136,7 +136,7 @@ pub fn get_min_cluster_version(mutation: Mutation) -> ClusterVersion {
     let Mutation { group, sort_key, value, .. } = mutation;
     match value.and_then(|value| PackedKey::decode(Key { group, sort_key }, value)) {
         Some(key) if key.to_ref().get_template_id().is_some() => ClusterVersion::THIRD,
-        _ => ClusterVersion::FIRST,
+        _ => ClusterVersion::SECOND,
     }
 }
 

@@ -206,7 +206,7 @@ impl Cluster {
         let is_current = (server.logged_capacity).is_some_and(|(bytes, _)| {
             bytes.abs_diff(max_bytes) <= bytes / CAPACITY_TOLERANCE_DIVISOR
         });
-        if !is_current && report.versions.active >= ClusterVersion::SECOND {
+        if !is_current {
             server.logged_capacity = Some(report.capacity);
             self.changed.insert(Subject::Capacity(id));
         }

@@ -1,6 +1,5 @@
 //! A checkpoint: an image of a replica's own copy, which lets the server drop its earlier records.
 
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::{LogIndex, LogPosition};
 use stampede_protocol::image::ImagePart;
@@ -81,9 +80,7 @@ impl LocalCopy {
             return CheckpointStep::Blocked;
         }
         if !self.log.has_copy() {
-            let keeps_state = self.is_unloaded()
-                && is_final
-                && context.cluster.cluster_version >= ClusterVersion::SECOND;
+            let keeps_state = self.is_unloaded() && is_final;
             let create_record =
                 if keeps_state { DiskRecord::UnloadedCopy } else { DiskRecord::Tombstone };
             self.switch_to_image(
@@ -174,7 +171,6 @@ impl LocalCopy {
 fn can_save_leased_entries(context: &Context<'_>) -> bool {
     let resources = &context.turn.resources;
     context.turn.settings.durability == Durability::Memory
-        && context.cluster.cluster_version >= ClusterVersion::SECOND
         && resources.resident_bytes <= resources.max_disk_data_bytes
 }
 

@@ -19,7 +19,6 @@ use std::cmp::Reverse;
 use stampede_base::Turn;
 use stampede_mutation::is_mutated;
 use stampede_protocol::client::{NOTIFICATION_ID, ResponseBody};
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::FrameBody;
 use stampede_protocol::id::{LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::limits::REPLICA_COUNT;
@@ -270,15 +269,16 @@ impl Primary {
         let mut mutations = vec![mutation];
         if matches!(election.quorum, ForcedQuorum::NewLineage { .. }) {
             mutations.push(Mutation { group: DATA_LOSS_GROUP, ..mutation });
-            // A primary of cluster version 1 would deliver positions above those that these intents then get.
-            if context.cluster.cluster_version >= ClusterVersion::SECOND
-                && !copy.state.get_intents().is_empty()
-            {
+            if !copy.state.get_intents().is_empty() {
                 let (group, value) = (EARLIER_DATA_LOSS_GROUP, Some(&value[..]));
                 mutations.push(Mutation { group, sort_key, value, ..mutation });
             }
-        } else if let Some(value) = &restart_record {
-            mutations.push(Mutation { group: RESTART_GROUP, value: Some(value), ..mutation });
+        } else {
+            mutations.push(Mutation {
+                group: RESTART_GROUP,
+                value: Some(&restart_record),
+                ..mutation
+            });
         }
         self.append_skipping_barrier(index, &mutations, configuration, copy, context);
     }
@@ -406,8 +406,7 @@ impl Primary {
         // The notice is held, so the position is committed and the primary current when it leaves.
         let (position, round) = (copy.log.get_last_position(), self.schedule.get_round());
         self.removal_round = round;
-        let configuration_index = (copy.log.get_configurations().last().map(|(index, _)| *index))
-            .filter(|_| context.cluster.cluster_version >= ClusterVersion::SECOND);
+        let configuration_index = copy.log.get_configurations().last().map(|(index, _)| *index);
         let restart_history = configuration_index
             .map(|_| read_restart_history(&copy.state, context.get_view()))
             .unwrap_or_default();

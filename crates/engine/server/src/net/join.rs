@@ -2,7 +2,6 @@
 //!
 //! The server probes its seeds, and decides from all answers, so their order does not matter.
 
-mod earlier_release;
 mod silent_seeds;
 
 use std::io;
@@ -18,7 +17,6 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use self::earlier_release::check_earlier_releases;
 use self::silent_seeds::check_silent_seeds;
 use super::dialer::{
     MAX_SEED_RETRY_DELAY, assign_peer, contact_seeds, exchange_hello, find_incompatibility,
@@ -118,14 +116,14 @@ impl ProbeRound {
     }
 
     /// Fails if most addresses have answered with another cluster or durability than `local`, or if one
-    /// server of its cluster has activated a version that `local` does not support.
+    /// server of its cluster runs at a version that `local` does not support.
     fn check_majority(&self, local: &ServerIdentity) -> Result<(), ServerError> {
         let is_member =
             |remote: &&ServerIdentity| local.cluster.is_some() && remote.cluster == local.cluster;
         let members = self.answers.iter().map(|(_, remote)| remote).filter(is_member);
-        let version =
-            members.map(|member| member.versions.active).fold(local.versions.active, Ord::max);
-        local.versions.supported.check_version(version)?;
+        for member in members {
+            local.versions.supported.check_version(member.versions.active)?;
+        }
         self.list_incompatibilities(local)
             .into_iter()
             .nth(self.address_count / 2)
@@ -187,10 +185,6 @@ pub(crate) async fn verify_cluster(
     let has_moved = saved_local.is_some_and(|saved| saved.address != local.info.address);
     let peers = saved_servers.iter().filter(|server| !is_local(server)).take(MAX_PROBED_PEER_COUNT);
     let peer_addresses = Vec::from_iter(peers.map(|peer| peer.address.clone()));
-    if Worker::is_record_unversioned(cluster_record) {
-        check_earlier_releases(state, state.options.seeds.addresses.iter().chain(&peer_addresses))
-            .await?;
-    }
     // After a move, any server may be the one that knows a running process with this id.
     let is_confirmed = |round: &ProbeRound| {
         !has_moved && 2 * round.count_confirmations(&local) >= round.address_count

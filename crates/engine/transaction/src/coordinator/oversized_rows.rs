@@ -1,6 +1,5 @@
 //! Lets an administrator import the rows that release 0.2.0 has stored above the limit.
 
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{iterate_operations, validate_oversized_puts};
@@ -17,11 +16,6 @@ pub(super) fn check_request(
     operations: &[u8],
 ) -> Result<(), Error> {
     caller.client.principal.authorize_command(Capability::Admin, "importing a row above 1 MiB")?;
-    // Release 0.2.0 cannot back up such a row.
-    if context.messenger.view.cluster_version < ClusterVersion::SECOND {
-        let message = "importing a row above 1 MiB needs `stampede upgrade finalize`";
-        return Err(Error::new(ErrorCode::InvalidRequest, message));
-    }
     validate_oversized_puts(operations)?;
     let (home, partition_count) = (context.service.partition, context.get_partition_count());
     if iterate_operations(operations)

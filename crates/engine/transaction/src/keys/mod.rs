@@ -9,10 +9,10 @@ mod queued_keys;
 mod status;
 
 use stampede_mutation::is_mutated;
+use stampede_partition::execution::Execution;
 use stampede_partition::execution::key_lifetime::{
     DEFAULT_RETENTION_MS, MAX_CLOCK_SKEW_MS, ScaledDate, get_name, parse_date,
 };
-use stampede_partition::execution::{Access, Execution, decode_row};
 use stampede_partition::metadata::{
     ClockPair, DateFloor, FloorStep, KEY_FLOOR_GROUP, KeyFloor, OLD_CREATION_GROUP,
     OLD_HISTORY_GROUP, OLD_IMPORT_GROUP, OLD_MAX_CLOCK_SKEW_MS, OldHistory, SEEN_GENERATION_GROUP,
@@ -33,7 +33,7 @@ pub(crate) use self::failures::{PackedFailure, count_recent_failures};
 use self::old_cancellations::store_old_answers;
 pub(crate) use self::queued_keys::{QueuedKeys, close_queued_key};
 use self::status::is_cancelled;
-pub(crate) use self::status::{get_partition_horizon, inspect_key, read_key, settle_key};
+pub(crate) use self::status::{inspect_key, read_key, settle_key};
 use crate::bulk_requests::hold_value;
 use crate::caller::Caller;
 use crate::context::Context;
@@ -64,8 +64,7 @@ fn get_unix_ms(context: &Context) -> u64 {
     context.messenger.turn.unix_time.as_millis() as u64
 }
 
-/// Rejects the successful `execution` of `operations` if it inserts a dated key that may not execute, or
-/// changes the outcome of a key.
+/// Rejects the successful `execution` of `operations` if it inserts a dated key that may not execute.
 #[inline]
 pub(crate) fn check_new_keys(
     context: &mut Context,
@@ -73,8 +72,8 @@ pub(crate) fn check_new_keys(
     operations: &[u8],
 ) -> Result<(), Error> {
     for access in execution.get_accesses() {
-        if is_key_group(access.key.group) && access.is_write() {
-            check_key_write(context, access).map_err(|error| {
+        if is_key_group(access.key.group) && access.is_write() && access.stored_length == 0 {
+            check_new_key(context, access.key).map_err(|error| {
                 let Key { group, sort_key } = access.key;
                 let index = iterate_keys(operations)
                     .position(|key| (key.group, key.sort_key) == (group, sort_key));
@@ -86,24 +85,6 @@ pub(crate) fn check_new_keys(
 }
 
 #[inline(never)]
-fn check_key_write(context: &mut Context, access: &Access) -> Result<(), Error> {
-    let (key, row) = (access.key, access.get_staged_row());
-    if access.stored_length == 0 && !row.as_bytes().is_empty() {
-        return check_new_key(context, key);
-    }
-    let mut buffer = Vec::new();
-    let record = context.primary.get_state().find_key_row(key, &mut buffer);
-    let stored_expiry_ms = record.and_then(|record| decode_row(record.value).expiry_ms);
-    if is_failure(row) && !row.as_bytes().is_empty() && access.get_expiry_ms() >= stored_expiry_ms {
-        return Ok(());
-    }
-    let message = format!(
-        "an update of idempotency_key {} requires a recorded failure, and must not shorten its lifetime",
-        quote_bytes(&get_name(key))
-    );
-    Err(Error::new(ErrorCode::InvalidRequest, message))
-}
-
 fn check_new_key(context: &mut Context, key: Key) -> Result<(), Error> {
     if !is_expired(context, key)? {
         return Ok(());
@@ -129,8 +110,8 @@ fn is_expired(context: &mut Context, key: Key) -> Result<bool, Error> {
                 && !(is_mutated("key-row-outside-its-scope") && scope.is_some())
             {
                 let message = format!(
-                    "idempotency_key {} was not sent under the scope in its name, which needs a client of \
-                     release 0.2 or later; this request was not executed, but an earlier one may have committed",
+                    "idempotency_key {} was not sent under the scope in its name; this request was not executed, \
+                     but an earlier one may have committed",
                     quote_bytes(&get_name(key))
                 );
                 return Err(Error::new(ErrorCode::InvalidRequest, message));
@@ -215,11 +196,6 @@ pub(crate) fn record_key(context: &mut Context, key: Key, row: RowRef, expiry_ms
     {
         // The key can be used again after its own retention, but a query must still learn of the commit.
         context.primary.open_entry().write_packed_key(tombstone);
-        let floor = &mut context.service.key_floor;
-        if floor.tombstone_clock_ms <= Some(clock_ms) {
-            floor.tombstone_clock_ms = Some(clock_ms + 1000);
-            write_floor(context);
-        }
     }
 }
 
@@ -341,14 +317,14 @@ fn raise_floor_to_opening(context: &mut Context) {
 }
 
 /// Adds to the open entry that any UUID or undated key so far may have an outcome that is missing here.
-pub(crate) fn record_loss(context: &mut Context) {
+fn record_loss(context: &mut Context) {
     let skew_ms = if is_mutated("key-floor-ignores-clock-skew") { 0 } else { MAX_CLOCK_SKEW_MS };
     raise_clock_floors(context, get_unix_ms(context) + skew_ms + 1);
 }
 
-/// Like [`record_loss`], for the keys of an import or of a past recovery. The UUIDs of requests that are under
+/// Like [`record_loss`], for the keys of a past recovery. The UUIDs of requests that are under
 /// way stay above the floor.
-pub(crate) fn record_earlier_loss(context: &mut Context) {
+fn record_earlier_loss(context: &mut Context) {
     raise_clock_floors(context, (get_unix_ms(context) + 1).saturating_sub(MAX_CLOCK_SKEW_MS));
 }
 

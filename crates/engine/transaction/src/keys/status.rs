@@ -8,16 +8,15 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::idempotency::{
-    DEFAULT_KEY_RETENTION, ERROR_FIELD, KEY_TABLE, KeyDate, KeyHorizon, KeyReport, KeyRow,
-    KeyStatus, PERIOD_START_FIELD, SettleKey, TABLES_FIELD, create_cancellation, is_key_group,
-    read_digest, read_recorded_error, require_stated_scope, to_stated_ttl_ms,
+    DEFAULT_KEY_RETENTION, ERROR_FIELD, KEY_TABLE, KeyDate, KeyReport, KeyStatus,
+    PERIOD_START_FIELD, SettleKey, TABLES_FIELD, create_cancellation, is_key_group, read_digest,
+    read_recorded_error, to_stated_ttl_ms,
 };
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::principal::Principal;
 use stampede_protocol::recovery::UNKNOWN_SOURCE_END_MS;
 use stampede_protocol::result::read_get_result;
-use stampede_protocol::transaction::TransactionResponse;
-use stampede_protocol::{Operation, Row, RowRef, Transaction, ValueRef, quote_bytes};
+use stampede_protocol::{Operation, RowRef, Transaction, ValueRef, quote_bytes};
 use stampede_state::PartitionState;
 use stampede_store::{Key, Record};
 
@@ -304,14 +303,14 @@ fn read_closed_key(record: Record) -> Option<ClosedKey> {
 }
 
 /// Returns the time on the partition's clock before which release 0.1 may have lost or deleted a commit under
-/// `key`, or under any key for `None`.
-fn get_old_gap_end_ms(context: &Context, key: Option<Key>) -> Option<u64> {
+/// `key`.
+fn get_old_gap_end_ms(context: &Context, key: Key) -> Option<u64> {
     let floor = &context.service.key_floor;
-    let short_retention_end_ms = read_old_history(context).get_short_retention_end_ms(key);
+    let short_retention_end_ms = read_old_history(context).get_short_retention_end_ms(Some(key));
     Some(floor.old_loss_clock_ms.max(short_retention_end_ms)?.min(floor.creation.clock_ms))
 }
 
-fn get_time_since_old_gap(context: &Context, key: Option<Key>) -> Option<Duration> {
+fn get_time_since_old_gap(context: &Context, key: Key) -> Option<Duration> {
     let end_ms = get_old_gap_end_ms(context, key)?;
     Some(Duration::from_millis(context.get_clock_ms().saturating_sub(end_ms)))
 }
@@ -321,7 +320,7 @@ fn get_uuid_start_ms(context: &Context, key: Key, is_from_request: bool) -> u64 
     let floor = &context.service.key_floor;
     let retained_ms =
         floor.creation.unix_ms.min(get_unix_ms(context).saturating_sub(DEFAULT_RETENTION_MS));
-    let gap_end_ms = floor.compute_old_uuid_end_ms(get_old_gap_end_ms(context, Some(key)));
+    let gap_end_ms = floor.compute_old_uuid_end_ms(get_old_gap_end_ms(context, key));
     let history_start_ms = floor.history_start.unix_ms.max(read_source_end_ms(context));
     retained_ms.max(gap_end_ms).max(if is_from_request { 0 } else { history_start_ms })
 }
@@ -329,15 +328,14 @@ fn get_uuid_start_ms(context: &Context, key: Key, is_from_request: bool) -> u64 
 /// Returns the period within which a commit under the undated `key` would be known, on a client's clock.
 fn compute_undated_period_ms(context: &Context, key: Key, is_from_request: bool) -> u64 {
     let history_age = (!is_from_request).then(|| get_history_age(context));
-    let limits =
-        [get_time_since_loss(context), get_time_since_old_gap(context, Some(key)), history_age];
+    let limits = [get_time_since_loss(context), get_time_since_old_gap(context, key), history_age];
     let limits = limits.into_iter().flatten();
     let period_ms = limits.fold(get_undated_retention(context), Duration::min).as_millis() as u64;
     // Both ends of the period are rounded.
     (period_ms - period_ms / CLOCK_RATE_DIVISOR).saturating_sub(1)
 }
 
-/// Release 0.1 kept keys for the default retention.
+/// An undated key without a retention of its own lasts at least for the default one.
 fn get_undated_retention(context: &Context) -> Duration {
     context.messenger.turn.settings.key_retention.min(DEFAULT_KEY_RETENTION)
 }
@@ -358,35 +356,10 @@ fn get_history_age(context: &Context) -> Duration {
     Duration::from_millis(get_unix_ms(context).saturating_sub(start.unix_ms).max(clock_age_ms))
 }
 
-/// Returns the horizon of all keys of the partition, for a client of release 0.1.
-pub(crate) fn get_partition_horizon(context: &Context) -> KeyHorizon {
-    let tombstone_age = context
-        .service
-        .key_floor
-        .tombstone_clock_ms
-        .map(|clock_ms| Duration::from_millis(context.get_clock_ms().saturating_sub(clock_ms)));
-    let periods = [
-        get_time_since_loss(context),
-        get_time_since_old_gap(context, None),
-        Some(get_history_age(context)),
-        tombstone_age,
-    ];
-    create_horizon(context, periods.into_iter().flatten().min())
-}
-
-fn create_horizon(context: &Context, time_since_key_loss: Option<Duration>) -> KeyHorizon {
-    KeyHorizon {
-        unexpired_period: get_undated_retention(context),
-        time_since_recovery: None,
-        time_since_key_loss,
-    }
-}
-
-/// Answers a client of release 0.1 with the [`KeyReport`] of the row that the encoded `get` addresses.
+/// Answers with the [`KeyReport`] of the row that the encoded `get` addresses.
 pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> Result<(), Error> {
     let operation = Operation::read(&mut &*get)
         .filter(|operation| get.len() <= MAX_INSPECTION_BYTES && is_key_group(operation.group))
-        .filter(|operation| !operation.key.is_empty())
         .ok_or_else(|| {
             Error::new(ErrorCode::InvalidRequest, "InspectKey takes one get on $keys")
         })?;
@@ -397,36 +370,7 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
     if let Some(date) = parse_date(key).filter(|_| is_expired) {
         record_expiry(context, date);
     }
-    let horizon = create_horizon(context, get_time_since_loss(context));
-    let has_expired_commit =
-        is_expired || context.primary.get_state().get_keys().has_tombstone(key);
-    let (mut buffer, mut results, clock_ms) = (Vec::new(), Vec::new(), context.get_clock_ms());
-    let row = context.primary.get_state().find_key_row(key, &mut buffer).map(|record| {
-        let stored = decode_row(record.value);
-        KeyRow {
-            version: stored.version.unwrap_or(record.version),
-            // A packed cancellation has no room for an answer until a renewal makes it a row again.
-            ttl_ms: stored.expiry_ms.map_or(1, |expiry_ms| expiry_ms.saturating_sub(clock_ms)),
-            fields: stored.row,
-        }
-    });
-    if let Some(row) = row {
-        let fields = RowRef::from_trusted_bytes(row.fields);
-        check_source_tables(caller.client.principal, fields)?;
-        if read_digest(fields).is_none() {
-            require_stated_scope(&operation)?;
-        }
-    }
-    // The floor has closed the key, and would refuse the client's cancellation.
-    let cancellation = Row::new().with(ERROR_FIELD, encode_cancellation());
-    let fields = cancellation.to_ref().as_bytes();
-    let row = row.or(is_expired.then_some(KeyRow { version: 0, ttl_ms: MAX_TTL_MS, fields }));
-    let cluster_age = get_time_since_old_gap(context, Some(key))
-        .into_iter()
-        .chain([get_history_age(context)])
-        .min();
-    encode(&mut results, &KeyReport { row, has_expired_commit, horizon, cluster_age });
-    caller
-        .hold_response(&mut context.primary, TransactionResponse::Committed { results: &results });
+    let has_tombstone = context.primary.get_state().get_keys().has_tombstone(key);
+    hold_value(context, caller, KeyReport::new(is_expired || has_tombstone));
     Ok(())
 }

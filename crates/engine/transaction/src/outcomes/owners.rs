@@ -29,11 +29,6 @@ pub(super) enum Ownership {
     Unknown,
 }
 
-#[inline]
-fn needs_marks(context: &Context, principal: Principal) -> bool {
-    !principal.has_all_actions() && context.messenger.view.cluster_version >= ClusterVersion::SECOND
-}
-
 /// Answers `execute` if it lacks the secret of its `id`, and returns whether it did. On `Expired`, a client of any
 /// release takes another id unless an earlier copy may have executed.
 #[inline]
@@ -66,7 +61,7 @@ pub(crate) fn record_owner(
     principal: Principal,
     has_failed: bool,
 ) {
-    if !needs_marks(context, principal) {
+    if principal.has_all_actions() {
         return;
     }
     let is_protected = is_protected(context, id);
@@ -88,7 +83,7 @@ pub(super) fn find_ownership(
         Ownership::Own
     } else if has_mark(OwnerMark::Restricted) {
         Ownership::Foreign
-    } else if needs_marks(context, principal) {
+    } else if !principal.has_all_actions() {
         Ownership::Unknown
     } else {
         Ownership::Own

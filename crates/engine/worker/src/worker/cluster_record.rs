@@ -36,7 +36,8 @@ pub fn load_record(
     environment: &mut Environment,
 ) -> Result<(), ReplayError> {
     let record: ClusterRecord = decode(bytes)?;
-    environment.view.cluster_version = record.version.max(ClusterVersion::FIRST);
+    // The data of the earlier versions is valid at version 2. No server joins a peer that still runs one of them.
+    environment.view.cluster_version = record.version.max(ClusterVersion::SECOND);
     environment.turn.settings.supported_versions.check_version(environment.view.cluster_version)?;
     partitions.join_cluster(record.cluster, environment);
     for server in record.servers {
@@ -56,12 +57,6 @@ impl Worker {
     /// Returns the cluster that `cluster_record` names.
     pub fn decode_saved_cluster(cluster_record: &[u8]) -> Result<ClusterInfo, ReplayError> {
         Ok(decode::<ClusterRecord>(cluster_record)?.cluster)
-    }
-
-    /// Returns whether a release before 0.2.0 has written `cluster_record`.
-    pub fn is_record_unversioned(cluster_record: &[u8]) -> bool {
-        decode(cluster_record)
-            .is_ok_and(|record: ClusterRecord| record.version < ClusterVersion::FIRST)
     }
 }
 

@@ -119,16 +119,10 @@ async fn assign_workers(
     let servers = (status.servers.iter())
         .filter(|server| server.state != ServerState::Down && server.worker_count > 1);
     let requests = servers.filter_map(|server| Some((server.id, assignments.remove(&server.id)?)));
-    let send_request = async |(id, assignment)| match client.assign_workers(id, assignment).await {
-        Err(error) if error.code == ErrorCode::InvalidRequest => {
-            eprintln!(
-                "warning: server {id} runs an earlier release, and keeps its default workers"
-            );
-            Ok(())
-        }
-        result => result.with_context(|| {
+    let send_request = async |(id, assignment)| {
+        client.assign_workers(id, assignment).await.with_context(|| {
             format!("server {id} has not assigned its workers; repeat the command to continue")
-        }),
+        })
     };
     stream::iter(requests).map(Ok).try_for_each_concurrent(CONCURRENT_PIN_COUNT, send_request).await
 }

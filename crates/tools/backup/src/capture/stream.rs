@@ -71,7 +71,6 @@ impl CaptureStream {
             id: client.get_cluster_id().await?,
             partition_count: client.get_partition_count().await?,
         };
-        client.check_server_release("a backup or an export").await?;
         let position = match resumed {
             Some((expected, _)) if expected != cluster => {
                 return Err(BackupError::ClusterMismatch {

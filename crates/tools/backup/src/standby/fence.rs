@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stampede_client::Client;
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClusterId, PartitionId};
 use stampede_protocol::standby::{Role, RoleReport, StandbyRequest};
@@ -95,11 +94,6 @@ pub(crate) async fn restore_lost_fences(
         Ok(report)
     };
     collect_reports(partitions.iter().map(fence_partition).collect()).await.map(drop)
-}
-
-/// Returns whether the partition of `report` accepts [`StandbyRequest::ClaimFence`].
-pub(super) fn supports_claims(report: &RoleReport) -> bool {
-    report.cluster_version >= ClusterVersion::SECOND
 }
 
 /// Fails if another cluster than `successor` has claimed the fence in one of `reports`, which are those of `source`.

@@ -9,12 +9,11 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::recovery::RestoreMetadata;
 use stampede_protocol::standby::{Opening, Role, StandbyRequest};
 
-use super::fence::{claim_fence, supports_claims};
+use super::fence::claim_fence;
 use super::source_check::fetch_partition_sources;
 use super::{ClusterRoles, StandbyError, collect_reports, complete_request, set_fenced};
 use crate::cluster::{
-    advance_primary_generations, fetch_client_generation, find_outdated_server, finish_new_lineage,
-    inspect_replica,
+    advance_primary_generations, fetch_client_generation, finish_new_lineage, inspect_replica,
 };
 use crate::versions::{DATA_LOSS_INTERVAL, RestoreSource, fetch_median_time};
 
@@ -23,19 +22,10 @@ use crate::versions::{DATA_LOSS_INTERVAL, RestoreSource, fetch_median_time};
 /// a repetition opens all partitions again.
 pub async fn remove_claimed_fence(client: &Client) -> Result<(), StandbyError> {
     let roles = ClusterRoles::fetch_roles(client).await?;
-    if !roles.0.iter().all(supports_claims) {
-        check_server_releases(client).await?;
-    }
     reopen_partitions(client, &roles).await?;
     let partitions = Vec::from_iter((0..roles.0.len() as u16).map(PartitionId));
     finish_new_lineage(client, &partitions, Duration::ZERO).await?;
     Ok(())
-}
-
-/// Fails if a running server cannot decode [`StandbyRequest::RemoveFence`], and so would keep its partitions fenced.
-async fn check_server_releases(client: &Client) -> Result<(), StandbyError> {
-    (find_outdated_server(client).await?)
-        .map_or(Ok(()), |server| Err(StandbyError::ServerNotUpgraded(server)))
 }
 
 /// A successor may have committed in every partition, so this also opens those that have missed the fence.
@@ -43,11 +33,8 @@ async fn reopen_partitions(client: &Client, roles: &ClusterRoles) -> Result<(), 
     let (cluster, partitions) = (client.get_cluster_id().await?, 0..roles.0.len() as u16);
     let fence = set_fenced(client, true).await?.ok_or(StandbyError::SourceIsStandby)?;
     // After an interruption, the claims keep a plain unfence from opening the remaining partitions.
-    if roles.0.iter().all(supports_claims) {
-        let successor = roles.find_successor().unwrap_or(cluster);
-        claim_fence(client, partitions.clone().map(PartitionId).collect(), successor, fence)
-            .await?;
-    }
+    let successor = roles.find_successor().unwrap_or(cluster);
+    claim_fence(client, partitions.clone().map(PartitionId).collect(), successor, fence).await?;
     let generation = fetch_client_generation(client, Target::AnyServer).await?;
     let client_generation = generation.skip_fenced_generations();
     advance_primary_generations(client, client_generation).await?;

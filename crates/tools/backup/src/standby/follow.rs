@@ -62,7 +62,6 @@ async fn run_session(
     let source_client = Client::connect(source.clone()).await?;
     let cluster = fetch_cluster_info(&source_client).await?;
     let client = Client::connect(standby.clone()).await?;
-    client.check_server_release("a standby").await?;
     let own_id = client.get_cluster_id().await?;
     let (source_name, name) = (cluster.id.get_name(), own_id.get_name());
     if discards_backlogs {

@@ -17,7 +17,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::Client;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
-use stampede_protocol::id::{ClusterId, PartitionId, ServerId};
+use stampede_protocol::id::{ClusterId, PartitionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 use stampede_protocol::standby::{
     RequestFragment, Role, RoleReport, StandbyPhase, StandbyRequest, find_common_cut,
@@ -119,15 +119,6 @@ pub enum StandbyError {
     /// The fence that a command has seen no longer stands.
     #[error("partition {0} of the source was unfenced while this command ran")]
     FenceRemoved(PartitionId),
-    /// The source is at cluster version 1, which cannot store the claim of a fence.
-    #[error(
-        "the source cannot record a switchover before cluster version 2; upgrade its servers, and run \
-         `stampede upgrade finalize` on it"
-    )]
-    SourceNotUpgraded,
-    /// A running server has a release that cannot remove a fence by force.
-    #[error("server {0} does not support cluster version 2; upgrade all servers first")]
-    ServerNotUpgraded(ServerId),
     /// A partition of the source runs transactions, or may do so again.
     #[error(
         "the source is running, and its partition {0} is not fenced; stop its servers, or run \

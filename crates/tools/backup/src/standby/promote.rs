@@ -10,7 +10,6 @@ use stampede_protocol::id::{ClientGeneration, PartitionId};
 use stampede_protocol::standby::{Opening, Promotion, Role, RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 
-use super::fence::supports_claims;
 use super::{ClusterRoles, StandbyError, call_partition, call_partitions, collect_reports};
 use crate::cluster::{finish_new_lineage, skip_lost_generations};
 use crate::versions::{DATA_LOSS_INTERVAL, RestoreSource, fetch_median_time};
@@ -52,7 +51,7 @@ pub async fn promote_standby(
         is_lossless &= is_source_included;
         let has_lossless_role = (roles.iterate_roles())
             .any(|role| matches!(role, Role::Promoted(promotion) if promotion.is_lossless));
-        if !is_source_included && has_lossless_role && roles.0.iter().all(supports_claims) {
+        if !is_source_included && has_lossless_role {
             call_partitions(client, &StandbyRequest::RecordLoss).await?;
         }
         let partitions = Vec::from_iter((0..roles.0.len() as u16).map(PartitionId));

@@ -13,7 +13,7 @@ use stampede_protocol::standby::{Role, RoleReport, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionResponse;
 
-use super::fence::{check_successor, claim_fence, supports_claims};
+use super::fence::{check_successor, claim_fence};
 use super::promote::check_clocks;
 use super::{
     ClusterRoles, StandbyError, call_partition, has_promotion_begun, is_promotion_pending,
@@ -38,8 +38,6 @@ pub enum SourceState {
     Irrelevant,
     /// The fence of every partition is claimed.
     Claimed,
-    /// Every partition is fenced, but cluster version 1 cannot store a claim.
-    Fenced,
     /// Some or all partitions have not answered.
     Unknown,
 }
@@ -253,12 +251,12 @@ async fn claim_reported_fences(
     reports: &[Option<RoleReport>],
     successor: ClusterId,
 ) -> Result<SourceState, StandbyError> {
-    let partitions = Vec::from_iter((reports.iter().zip(0..)).filter_map(|(report, partition)| {
-        report.as_ref().is_some_and(supports_claims).then_some(PartitionId(partition))
-    }));
+    let partitions = Vec::from_iter(
+        (reports.iter().zip(0..))
+            .filter_map(|(report, partition)| report.is_some().then_some(PartitionId(partition))),
+    );
     let state = match has_all_reports(reports) {
-        true if partitions.len() == reports.len() => SourceState::Claimed,
-        true => SourceState::Fenced,
+        true => SourceState::Claimed,
         false => SourceState::Unknown,
     };
     if let Some(source) = source {

@@ -8,7 +8,7 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::standby::Promotion;
 use stampede_protocol::time::CommitTimestamp;
 
-use super::fence::{check_successor, claim_fence, supports_claims};
+use super::fence::{check_successor, claim_fence};
 use super::promote::check_clocks;
 use super::{ClusterRoles, StandbyError, promote_standby, set_fenced};
 
@@ -25,9 +25,6 @@ pub async fn switch_over(source: &Client, standby: &Client) -> Result<Promotion,
     let successor = standby.get_cluster_id().await?;
     let source_roles = ClusterRoles::fetch_roles(source).await?;
     check_successor(source_roles.0.iter(), source_id, successor)?;
-    if !source_roles.0.iter().all(supports_claims) {
-        return Err(StandbyError::SourceNotUpgraded);
-    }
     // The source keeps serving until the standby has shown that it follows.
     let present = source_roles.0.iter().map(|report| report.clock).max().unwrap_or_default();
     // A promotion that has begun must hold the fence of an earlier call.

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use stampede_client::Client;
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::{ClusterId, PartitionId};
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::routing::ClusterInfo;
@@ -140,13 +139,10 @@ impl StandbyWriter {
         call_partitions(&self.client, &request).await.map(drop)
     }
 
-    /// Stores the connection string of the source in the standby, unless it is there or the standby's cluster
-    /// version is 1.
+    /// Stores the connection string of the source in the standby, unless it is there.
     pub async fn store_source_addresses(&mut self, addresses: &str) -> Result<(), StandbyError> {
         let report = &mut self.roles.0[usize::from(ADDRESS_PARTITION.0)];
-        if report.cluster_version >= ClusterVersion::SECOND
-            && report.source_addresses.as_deref() != Some(addresses)
-        {
+        if report.source_addresses.as_deref() != Some(addresses) {
             let request = StandbyRequest::SetSourceAddresses(addresses);
             report.source_addresses =
                 call_partition(&self.client, ADDRESS_PARTITION, &request).await?.source_addresses;

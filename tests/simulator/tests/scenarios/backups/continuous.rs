@@ -1,7 +1,6 @@
 //! A capture that keeps running: its cuts (R32), and what it resumes after.
 
 use stampede_backup::recovery::Remedy;
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::time::CommitTimestamp;
@@ -224,21 +223,4 @@ fn commit_after_a_cut_has_a_later_microsecond() {
         let next = timestamps.iter().find(|&&timestamp| timestamp > cut);
         assert!(next.is_none_or(|next| next.0 / 1000 * 1000 > cut.0), "{next:?} follows {cut:?}");
     }
-}
-
-#[test]
-fn capture_advances_beside_a_failed_link_before_an_upgrade_is_finalized() {
-    let mut options = Options { partition_count: 2, ..Options::new(1, 6) };
-    options.settings.supported_versions.max = ClusterVersion::FIRST;
-    let mut simulation = create_cluster(options);
-    let servers = simulation.list_servers();
-    simulation.move_copies(HOME, &servers[..3]);
-    simulation.move_copies(PARTICIPANT, &servers[3..]);
-    let [first, second] = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
-    simulation.disconnect(first, second);
-    let mut capture = start_capture(&mut simulation);
-    simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
-    capture.run_for(&mut simulation, to_millis(2000));
-    let cut = capture.iterate_cuts().next_back().expect("the capture has no cut");
-    assert_eq!(get_balances(&capture.load_backup(cut.timestamp)), [1, 0]);
 }

@@ -490,7 +490,6 @@ fn row_of_a_generated_key_is_refused_outside_the_scope_in_its_name() {
     let commit = simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
     let mut id = commit.transaction_id.unwrap();
     id.sequence = 0;
-    // A client of release 0.1 uses the whole name as the partition key, or as the sort key under a scope.
     for (key, sort_key) in [
         (scoped_key.get_name(), &b""[..]),
         (scope.as_ref(), scoped_key.get_name()),
@@ -520,8 +519,13 @@ fn row_of_a_generated_key_is_refused_outside_the_scope_in_its_name() {
 fn floor_that_one_wrong_clock_has_set_ends_with_its_correction() {
     let mut simulation = create_cluster(Options::new(1, 3));
     set_server_clocks(&mut simulation, [9000; 3]);
-    let request = RequestBody::Transaction(TransactionRequest::RecordKeyLoss);
-    simulation.call(Target::Primary(HOME), &request).unwrap();
+    // A primary dates the loss behind skipped generations by its own clock.
+    let generation = get_generation(&mut simulation).skip_lost_generations(1);
+    for server in simulation.list_servers() {
+        let request = RequestBody::Server(ServerRequest::AdvanceClientGeneration(generation));
+        simulation.call(Target::Server(server), &request).unwrap();
+    }
+    simulation.run_for(SECOND);
     let key = create_uuid_key(&mut simulation);
     assert_expired(&mut simulation, &key);
     set_server_clocks(&mut simulation, [0; 3]);

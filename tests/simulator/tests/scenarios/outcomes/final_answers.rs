@@ -38,7 +38,7 @@ fn is_aborted(simulation: &mut Simulation, name: &str, sent_unix_us: u64) -> boo
 /// Returns a cluster in which the key `failed` has failed, and the Unix time of that request in µs.
 fn create_cluster_with_failure() -> (Simulation, u64) {
     let mut simulation = create_cluster(Options::new(1, 3));
-    call_home(&mut simulation, TransactionRequest::RecordImport);
+    record_import(&mut simulation);
     simulation.run_for(2 * SECOND);
     let (sent_unix_us, key) = (simulation.get_wall_clock_us(), create_key(&simulation, "failed"));
     execute_with_key(&mut simulation, key, false);
@@ -56,15 +56,14 @@ fn assert_answers_unchanged(run_event: impl Fn(&mut Simulation)) {
     }
 }
 
-fn call_home(simulation: &mut Simulation, request: TransactionRequest) {
+fn record_import(simulation: &mut Simulation) {
+    let request = TransactionRequest::RaiseKeyFloor(simulation.get_wall_clock_us() / 1000);
     simulation.call(Target::Primary(HOME), &RequestBody::Transaction(request)).unwrap();
 }
 
 #[test]
 fn answer_is_unchanged_after_an_import() {
-    for request in [TransactionRequest::RecordKeyLoss, TransactionRequest::RecordImport] {
-        assert_answers_unchanged(|simulation| call_home(simulation, request));
-    }
+    assert_answers_unchanged(record_import);
 }
 
 #[test]
@@ -74,7 +73,7 @@ fn answer_is_unchanged_after_an_import_and_a_renewal() {
     let sent_unix_us = simulation.get_wall_clock_us();
     assert!(is_aborted(&mut simulation, "unused", sent_unix_us));
     simulation.run_for(SECOND);
-    call_home(&mut simulation, TransactionRequest::RecordImport);
+    record_import(&mut simulation);
     skip_time(&mut simulation, 13 * HOUR);
     assert!(is_aborted(&mut simulation, "unused", sent_unix_us));
 }
@@ -98,7 +97,7 @@ fn answer_is_unchanged_after_many_short_retentions() {
 #[test]
 fn recorded_answers_do_not_count_as_short_retentions() {
     let (mut simulation, _) = create_cluster_with_failure();
-    call_home(&mut simulation, TransactionRequest::RecordKeyLoss);
+    record_import(&mut simulation);
     skip_time(&mut simulation, HOUR);
     let sent_unix_us = simulation.get_wall_clock_us();
     let names = Vec::from_iter((0..100).map(|index| index.to_string()));
@@ -125,14 +124,14 @@ fn answer_is_recorded_although_the_key_reserve_is_exhausted() {
     });
     assert_eq!(error.map(|error| error.code), Some(ErrorCode::OutcomeUnknown));
     assert!(is_aborted(&mut simulation, "failed", sent_unix_us));
-    call_home(&mut simulation, TransactionRequest::RecordKeyLoss);
+    record_import(&mut simulation);
     assert!(is_aborted(&mut simulation, "failed", sent_unix_us));
 }
 
 #[test]
 fn answer_is_unchanged_after_an_import_for_a_client_whose_clock_is_behind() {
     assert_answers_unchanged(|simulation| {
-        call_home(simulation, TransactionRequest::RecordImport);
+        record_import(simulation);
         simulation.restart_client(2, -10_000_000);
     });
 }
@@ -140,7 +139,7 @@ fn answer_is_unchanged_after_an_import_for_a_client_whose_clock_is_behind() {
 #[test]
 fn answer_is_unchanged_after_a_failover_for_a_client_whose_clock_is_an_hour_behind() {
     assert_answers_unchanged(|simulation| {
-        call_home(simulation, TransactionRequest::RecordKeyLoss);
+        record_import(simulation);
         simulation.run_for(100 * SECOND);
         simulation.kill_server(simulation.get_members(HOME)[0]);
         simulation.restart_client(2, -3_600_000_000);
@@ -153,7 +152,7 @@ fn stored_answer_covers_no_earlier_request_of_a_client_whose_clock_is_behind() {
     for name in (0..100).map(|index| index.to_string()) {
         simulation.restart_client(2, 0);
         let before_loss_us = simulation.get_wall_clock_us();
-        call_home(&mut simulation, TransactionRequest::RecordKeyLoss);
+        record_import(&mut simulation);
         simulation.run_for(SECOND / 10);
         let after_loss_us = simulation.get_wall_clock_us();
         assert!(is_aborted(&mut simulation, &name, after_loss_us), "key {name}");
@@ -170,7 +169,7 @@ fn answer_is_unchanged_after_an_outage_for_a_client_whose_clock_is_behind() {
         simulation.run_for(100 * SECOND);
         servers.iter().for_each(|&server| simulation.start_server(server));
         simulation.run_for(5 * SECOND);
-        call_home(simulation, TransactionRequest::RecordImport);
+        record_import(simulation);
         simulation.restart_client(2, -10_000_000);
     });
 }

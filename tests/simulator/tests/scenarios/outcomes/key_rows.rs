@@ -65,8 +65,7 @@ fn update_neither_erases_nor_creates_the_outcome_of_a_key() {
         (&committed, to_millis(1), Err(ErrorCode::InvalidRequest)),
         (&cancelled, to_millis(1), Err(ErrorCode::InvalidRequest)),
         (&unused, DAY, Err(ErrorCode::InvalidRequest)),
-        // The status query of release 0.1 renews a cancellation.
-        (&cancelled, DAY, Ok(())),
+        (&cancelled, DAY, Err(ErrorCode::InvalidRequest)),
     ] {
         let mut renewal = Transaction::new();
         renewal.update(key.get_row_key()).set_ttl(ttl);
@@ -91,19 +90,13 @@ fn restricted_principal_cannot_record_the_commit_of_other_operations() {
 }
 
 #[test]
-fn query_of_release_0_1_without_a_scope_fails_and_closes_nothing() {
+fn request_cannot_insert_a_cancellation() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let (name, mut error) = (simulation.find_key(HOME), Vec::new());
-    let (mut get, mut cancellation) = (Transaction::new(), Transaction::new());
+    let mut cancellation = Transaction::new();
     encode(&mut error, &create_cancellation());
-    get.get((KEY_TABLE, &name));
     cancellation.insert((KEY_TABLE, &name), &Row::new().with(ERROR_FIELD, error)).set_ttl(DAY);
     assert_eq!(send_write(&mut simulation, 0, &cancellation), Err(ErrorCode::InvalidRequest));
-    // A query that states the empty scope says nothing about the requests with another one.
-    query_key(&mut simulation, &IdempotencyKey::new(&*name).with_scope("")).unwrap();
-    let request = RequestBody::Transaction(TransactionRequest::InspectKey(get.as_bytes()));
-    let refusal = simulation.call(Target::Primary(HOME), &request).unwrap_err();
-    assert!(refusal.message.contains("key_scope is required"), "{refusal}");
 }
 
 #[test]
@@ -175,11 +168,9 @@ fn key_that_extends_an_expired_generated_key_is_undated() {
     for order_id in order_ids {
         assert_eq!(execute_deposit(&mut simulation, &order_id), Err(ErrorCode::KeyExpired));
         let key = IdempotencyKey::new(format!("{order_id}:refund"));
-        // Release 0.2 refuses this scope, so a commit under it would be called aborted by a resend there.
         let result = execute_deposit(&mut simulation, &key.clone().with_scope("ada"));
         assert_eq!(result, Err(ErrorCode::InvalidRequest));
         assert_eq!(execute_deposit(&mut simulation, &key), Ok(false));
-        // A client of release 0.2 states that such a key has no other scope.
         for key in [key.clone(), key.with_scope("")] {
             assert_eq!(execute_deposit(&mut simulation, &key), Ok(true));
             assert_eq!(query_key(&mut simulation, &key), Ok(Status::Committed));

@@ -82,7 +82,7 @@ fn later_key_loss_leaves_an_answer_unchanged() {
     // The queries state an age of a second, which must not precede the cluster.
     simulation.run_for(2 * SECOND);
     let query_after_loss = |simulation: &mut Simulation, name: &str| {
-        let request = RequestBody::Transaction(TransactionRequest::RecordKeyLoss);
+        let request = RequestBody::Transaction(TransactionRequest::RaiseKeyFloor(0));
         simulation.call(Target::Primary(PARTICIPANT), &request).unwrap();
         let key = IdempotencyKey::new(name).with_scope(simulation.find_key(PARTICIPANT));
         simulation.query_status(2, &StatusQuery::Key { key, age: Some(SECOND) }).unwrap()
@@ -239,7 +239,7 @@ fn outage_after_a_key_loss_leaves_an_aborted_key_aborted() {
     };
     simulation.run_for(4 * SECOND);
     let before_loss_us = simulation.get_wall_clock_us();
-    let request = RequestBody::Transaction(TransactionRequest::RecordKeyLoss);
+    let request = RequestBody::Transaction(TransactionRequest::RaiseKeyFloor(0));
     simulation.call(Target::Primary(PARTICIPANT), &request).unwrap();
     simulation.run_for(4 * SECOND);
     let after_loss_us = simulation.get_wall_clock_us();
@@ -263,7 +263,7 @@ fn stored_answer_covers_no_time_before_a_key_loss() {
     let mut simulation = create_cluster(Options::new(1, 3));
     for index in 0..200 {
         let before_loss_us = simulation.get_wall_clock_us();
-        let request = RequestBody::Transaction(TransactionRequest::RecordKeyLoss);
+        let request = RequestBody::Transaction(TransactionRequest::RaiseKeyFloor(0));
         simulation.call(Target::Primary(PARTICIPANT), &request).unwrap();
         simulation.run_for(SECOND / 10);
         let statuses = [simulation.get_wall_clock_us(), before_loss_us].map(|sent_unix_us| {
@@ -277,20 +277,4 @@ fn stored_answer_covers_no_time_before_a_key_loss() {
             "key {index}: {statuses:?}"
         );
     }
-}
-
-#[test]
-fn update_of_a_key_sets_only_the_period_start_of_an_existing_failure() {
-    let is_valid = |fields: &[&str], version| {
-        let mut transaction = Transaction::new();
-        {
-            let mut update = transaction.update(("$keys", "cart"));
-            update.if_version(version);
-            fields.iter().for_each(|field| _ = update.set(field, 1));
-        }
-        transaction.validate().is_ok()
-    };
-    assert!(is_valid(&["period_start_ms"], 2));
-    assert!(!is_valid(&["period_start_ms"], 0) && !is_valid(&["period_start_ms"], 1));
-    assert!(!is_valid(&["error"], 2) && !is_valid(&["period_start_ms", "text"], 2));
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stampede_protocol::admin::ClusterPlan;
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{
@@ -95,8 +94,7 @@ fn validate_plan(plan: &ClusterPlan, environment: &Environment) -> Result<(), St
     if incarnations.get(&server) != Some(&incarnation) {
         return Err(format!("the plan does not name incarnation {incarnation} of server {server}"));
     }
-    let (version, supported) =
-        (plan.cluster_version.max(ClusterVersion::FIRST), environment.get_versions().supported);
+    let (version, supported) = (plan.cluster_version, environment.get_versions().supported);
     if supported.check_version(version).is_err() {
         return Err(format!("server {server} supports cluster version {supported}, not {version}"));
     }

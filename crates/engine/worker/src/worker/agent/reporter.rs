@@ -11,7 +11,6 @@ use stampede_protocol::admin::ServerResponse;
 use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::admin::status::SlowTransaction;
 use stampede_protocol::client::ResponseBody;
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::control::{
     AgentMessage, PartitionReport, PlannerMessage, Redundancy, ServerDiagnostics, ServerReport,
     TableUpdate, TableVersion, WorkerReport,
@@ -210,10 +209,8 @@ impl Reporter {
             collection.schedule_rates.extend(schedule_rates);
             collection.follower_rate += follower_rate;
             collection.clock_errors = collection.clock_errors.merge_errors(clock_errors);
-            if environment.view.cluster_version >= ClusterVersion::SECOND {
-                for backlog in feed_backlogs {
-                    backlog.add_to_totals(&mut collection.feed_backlogs);
-                }
+            for backlog in feed_backlogs {
+                backlog.add_to_totals(&mut collection.feed_backlogs);
             }
             if collection.workers.len() == usize::from(environment.view.info.worker_count) {
                 self.send_report(environment);

@@ -53,7 +53,6 @@ async fn raise_key_floors(client: &Client, retry_period: Duration) -> anyhow::Re
         let is_retryable =
             matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable());
         if !is_retryable || Instant::now() >= deadline {
-            client.check_server_release("an import").await?;
             let error = anyhow::Error::new(error);
             let hint = "an import needs every partition, because each must expire its earlier idempotency keys; repeat \
                         it when all are available, or pass --keep-keys if the rows are not the effects of requests to \

@@ -2,8 +2,7 @@
 
 use anyhow::Context;
 use stampede_backup::standby::ClusterRoles;
-use stampede_client::{Client, Error, ErrorCode};
-use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_client::Client;
 
 use super::{Arguments, RowSource};
 
@@ -15,7 +14,7 @@ pub async fn check_oversized_rows(
 ) -> anyhow::Result<()> {
     let Some(line) = source.first_oversized_line.get() else { return Ok(()) };
     let requirement = format!(
-        "{}, line {line}: importing a row above 1 MiB needs the capability admin and cluster version 2",
+        "{}, line {line}: importing a row above 1 MiB needs the capability admin",
         source.path.display()
     );
     let client = match client {
@@ -26,15 +25,6 @@ pub async fn check_oversized_rows(
         }
         None => arguments.cluster.connect().await?,
     };
-    check_primaries(&client).await.context(requirement)
-}
-
-/// The inspection needs `admin` as the write does, and reports the version that each primary has activated.
-async fn check_primaries(client: &Client) -> anyhow::Result<()> {
-    let roles = ClusterRoles::fetch_roles(client).await?;
-    if roles.0.iter().any(|report| report.cluster_version < ClusterVersion::SECOND) {
-        let message = "upgrade all servers, and run `stampede upgrade finalize`";
-        return Err(Error::new(ErrorCode::InvalidRequest, message).into());
-    }
-    Ok(())
+    // The inspection needs `admin` as the write does.
+    ClusterRoles::fetch_roles(&client).await.map(drop).context(requirement)
 }

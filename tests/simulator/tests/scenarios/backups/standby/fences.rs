@@ -7,7 +7,6 @@ use stampede_backup::standby::{
     ClusterRoles, SourceState, check_source_for_retirement, fetch_source_name, remove_claimed_fence,
 };
 use stampede_client::Target;
-use stampede_protocol::cluster_version::{ClusterVersion, VersionRange};
 use stampede_protocol::frame::encode;
 use stampede_protocol::standby::PassiveRole;
 use stampede_sim::operator::{
@@ -296,24 +295,6 @@ fn get_last_index(simulation: &Simulation, partition: PartitionId) -> u64 {
 }
 
 #[test]
-fn forced_unfence_changes_nothing_while_a_server_lacks_cluster_version_2() {
-    let mut options = Options::new(1, 4);
-    options.settings.supported_versions.max = ClusterVersion::FIRST;
-    let mut simulation = create_cluster(options);
-    for server in simulation.list_servers() {
-        let ticket = start_forced_unfence(&mut simulation);
-        let result = simulation.wait_for_client_call(ticket);
-        assert!(result.is_err_and(|error| error.to_string().contains("upgrade")), "{server}");
-        assert_eq!(count_serving_partitions(&mut simulation), simulation.list_partitions().len());
-        simulation.install_release(server, VersionRange::SUPPORTED);
-        simulation.stop_server(server);
-        simulation.start_server(server);
-        simulation.wait_until_healthy();
-    }
-    run_forced_unfence(&mut simulation);
-}
-
-#[test]
 fn fence_leaves_an_interrupted_promotion_repeatable() {
     let mut pair = ClusterPair::new();
     pair.replicate_transfer();
@@ -526,19 +507,6 @@ fn commands_that_are_refused_for_their_clocks_do_not_fence_or_claim_the_source()
     assert_clocks_refused(pair.promote_with_check(true));
     change_fence(&mut pair.source, false).unwrap();
     pair.replicate_transfer();
-}
-
-#[test]
-fn source_at_cluster_version_1_refuses_a_switchover_and_stores_no_claim() {
-    let mut options = Options::new(1, 4);
-    options.settings.supported_versions.max = ClusterVersion::FIRST;
-    let mut pair =
-        ClusterPair::from_clusters(create_cluster(options), create_cluster(Options::new(2, 4)));
-    assert!(matches!(pair.switch_over(), Err(StandbyError::SourceNotUpgraded)));
-    pair.replicate_transfer();
-    change_fence(&mut pair.source, true).unwrap();
-    pair.promote_with_check(true).unwrap();
-    assert_eq!(fetch_roles(&mut pair.source).find_successor(), None);
 }
 
 #[test]
