@@ -67,6 +67,15 @@ pub fn to_stated_ttl_ms(retention_ms: u64) -> u64 {
     retention_ms + u64::from(Duration::from_millis(retention_ms) == DEFAULT_KEY_RETENTION)
 }
 
+/// One instant on the wall clock and on a partition's clock.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ClockPair {
+    /// The time on the wall clock.
+    pub unix_ms: u64,
+    /// The time on the partition's clock.
+    pub clock_ms: u64,
+}
+
 /// A status query by idempotency key. It closes a key that has no outcome (R34).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SettleKey<'a> {

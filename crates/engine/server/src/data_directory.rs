@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
+use stampede_migration::directory::convert_directory;
 use stampede_protocol::id::{Incarnation, ServerId};
 use stampede_protocol::routing::ServerInfo;
 use stampede_protocol::time::Timestamp;
@@ -34,22 +35,29 @@ const LOADED_SEGMENT_BYTES: u64 = 96 << 20;
 const IMAGE_READER_COUNT: usize = 3;
 const CHUNK_QUEUE_LENGTH: usize = 8;
 
-/// Locks the data directory. Returns it with the id of its server.
-pub(crate) fn open_data_directory(
-    options: &ServerOptions,
-) -> Result<(Recovery<OsFileSystem>, ServerId), ServerError> {
+/// A locked data directory in the current format.
+pub(crate) struct DataDirectory {
+    pub recovery: Recovery<OsFileSystem>,
+    pub server_id: ServerId,
+    /// See [`stampede_migration::keys::FloorOrigin::is_format_3`].
+    pub is_from_format_3: bool,
+}
+
+/// Locks the data directory, and converts that of an earlier format.
+pub(crate) fn open_data_directory(options: &ServerOptions) -> Result<DataDirectory, ServerError> {
     let is_durable = options.settings.durability == Durability::Disk;
     let file_system = OsFileSystem::open(&options.data_directory)?;
     let reader_thread_count = count_segment_readers(options);
     let log_options =
         LogOptions { reader_thread_count, ..LogOptions::new(is_durable, rand::random()) };
+    let is_from_format_3 = convert_directory(&file_system, &log_options)?;
     let recovery = Recovery::open(file_system, log_options)?;
     if let Some(error) = recovery.get_watermark_error() {
         tracing::error!(%error, "the end of the log cannot be verified; the other servers supply any lost writes");
     }
     let has_data = recovery.get_cluster_record().is_some();
-    let id = resolve_server_id(&options.data_directory, options.id, has_data)?;
-    Ok((recovery, id))
+    let server_id = resolve_server_id(&options.data_directory, options.id, has_data)?;
+    Ok(DataDirectory { recovery, server_id, is_from_format_3 })
 }
 
 /// Returns the number of threads that read segments ahead of the workers. With 0, one segment is in memory
@@ -111,7 +119,6 @@ pub(crate) fn load_workers(
     counter: &LoadCounter,
 ) -> Result<Vec<Worker>, ServerError> {
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
-    let has_format_3_segments = recovery.has_format_3_segments();
     let (cuts, reserved_fetch_bytes, output_bytes) =
         (Arc::default(), Arc::default(), Arc::default());
     let create_worker = |worker_index| {
@@ -126,9 +133,7 @@ pub(crate) fn load_workers(
             seed: rand::random(),
             cluster_record: cluster_record.clone(),
         };
-        let mut worker = Worker::new(options, Timestamp(0)).map_err(ServerError::ClusterRecord)?;
-        worker.set_history_sources(has_format_3_segments);
-        Ok::<_, ServerError>(worker)
+        Worker::new(options, Timestamp(0)).map_err(ServerError::ClusterRecord)
     };
     loop {
         let mut workers =

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::allocator::postpone_purging;
 use crate::budgets::Budgets;
-use crate::data_directory::{load_workers, open_data_directory};
+use crate::data_directory::{DataDirectory, load_workers, open_data_directory};
 use crate::disk::{DiskQueue, read_free_bytes};
 use crate::error::ServerError;
 use crate::http::HttpService;
@@ -105,6 +105,25 @@ async fn retry_rollback(
     }
 }
 
+/// Passes the start's findings to the loaded `cores`. Fails if their cluster has another name than the seeds.
+fn configure_workers(
+    cores: &mut [stampede_worker::Worker],
+    options: &ServerOptions,
+    is_from_format_3: bool,
+) -> Result<(), ServerError> {
+    let saved_name = cores[0].get_identity().cluster.map(|cluster| cluster.id.get_name());
+    if let Some((saved, expected)) = saved_name.zip(options.seeds.cluster_name)
+        && saved != expected
+    {
+        return Err(ServerError::UnexpectedCluster { saved, expected });
+    }
+    for core in cores {
+        core.set_expected_cluster_name(options.seeds.cluster_name);
+        core.set_directory_origin(is_from_format_3);
+    }
+    Ok(())
+}
+
 /// Wherever it waits, a stop leaves the data directory valid. If the log cannot be made writable,
 /// `retained_http` receives the HTTP service, so that `/healthz` answers during a rollback.
 async fn start_threads(
@@ -117,7 +136,8 @@ async fn start_threads(
     let http_address = options.resolve_listen_address(&options.http_listen_address)?;
     let credentials = options.credentials_directory.as_deref().map(Credentials::load);
     let credentials = credentials.transpose()?.map(Arc::new);
-    let (recovery, id) = open_data_directory(&options)?;
+    let DataDirectory { recovery, server_id: id, is_from_format_3 } =
+        open_data_directory(&options)?;
     let (port, http_port) = (BoundPort::bind(address)?, BoundPort::bind(http_address)?);
     let info = ServerInfo {
         id,
@@ -139,13 +159,7 @@ async fn start_threads(
         load_data(recovery, &options, (&info, incarnation), &http, credentials.as_deref()).await?;
     stampede_store::avoid_page_fault_stalls();
     let cluster = cores[0].get_identity().cluster;
-    let expected_name = options.seeds.cluster_name;
-    if let Some((saved, expected)) = cluster.map(|cluster| cluster.id.get_name()).zip(expected_name)
-        && saved != expected
-    {
-        return Err(ServerError::UnexpectedCluster { saved, expected });
-    }
-    cores.iter_mut().for_each(|core| core.set_expected_cluster_name(expected_name));
+    configure_workers(&mut cores, &options, is_from_format_3)?;
     http.monitor.is_log_loaded.store(true, Ordering::Relaxed);
 
     let (workers, inputs) = (0..info.worker_count)

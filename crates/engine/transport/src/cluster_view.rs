@@ -35,8 +35,8 @@ pub struct ClusterView {
     pub client_generation: Option<ClientGeneration>,
     /// Until this time a replica lacks its own pre-vote, because the worker may have missed a recovery.
     pub voting_resumes_at: Timestamp,
-    /// Whether the log has segments of directory format 3, which did not record lost idempotency keys.
-    pub has_format_3_segments: bool,
+    /// Whether the directory was converted from format 3, which did not record lost idempotency keys.
+    pub is_from_format_3: bool,
     /// The peers that are at their memory or disk limit.
     pub limits: PeerLimits,
     /// When the cached route of each partition last changed.
@@ -57,7 +57,7 @@ impl ClusterView {
             expected_cluster_name: None,
             peer_socket_addresses: BTreeMap::new(),
             voting_resumes_at: Timestamp::default(),
-            has_format_3_segments: false,
+            is_from_format_3: false,
             limits: PeerLimits::default(),
             route_change_times: Vec::new(),
             published_routes: Vec::new(),

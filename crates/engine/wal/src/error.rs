@@ -37,6 +37,9 @@ pub enum WalError {
         /// The version of the file.
         version: u32,
     },
+    /// `stampede-migration` has not converted the directory.
+    #[error("the manifest has format version {0}, and must be converted first")]
+    UnconvertedManifest(u32),
     /// The manifest passes its checksum, but does not decode.
     #[error("the manifest of the data directory is malformed: {0}")]
     MalformedManifest(#[from] postcard::Error),

@@ -33,6 +33,7 @@ mod format;
 mod images;
 mod mirrored_file;
 mod options;
+pub mod raw;
 mod recovery;
 mod space;
 mod watermark;

@@ -52,7 +52,9 @@ fn check_data_directory(format_name: &str) {
         fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
     }
     let file_system = OsFileSystem::open(directory.path()).unwrap();
-    let mut recovery = Recovery::open(file_system, LogOptions::new(true, 0)).unwrap();
+    let options = LogOptions::new(true, 0);
+    assert!(stampede_migration::directory::convert_directory(&file_system, &options).unwrap());
+    let mut recovery = Recovery::open(file_system, options).unwrap();
     let (address, http_address, zone) = Default::default();
     let options = WorkerOptions {
         cuts: Default::default(),

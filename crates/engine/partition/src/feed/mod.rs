@@ -9,7 +9,6 @@
 mod builder;
 mod context;
 mod cursor;
-mod format_5;
 mod index;
 mod lifecycle;
 mod metrics;

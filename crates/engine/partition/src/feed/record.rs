@@ -9,8 +9,10 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
+use stampede_migration::feed::{self as old_feed, OldChange};
 use stampede_protocol::encoding::{read_byte, read_slice, read_varint, write_slice, write_varint};
-use stampede_protocol::feed::{ChangeKind, ChangePosition};
+use stampede_protocol::feed::{ChangeKind, ChangePosition, QueuedChange};
+use stampede_protocol::frame::encode;
 use stampede_protocol::id::{LogIndex, TransactionId};
 use stampede_protocol::operation::validate_row;
 use stampede_state::{PartitionState, QUEUE_ID_SHIFT};
@@ -18,10 +20,9 @@ use stampede_store::Key;
 use zerocopy::little_endian::{U32, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::feed::format_5;
 use crate::feed::queue::count_change_bytes;
 
-/// Follows the first varint of a record. Lower values are those of [`format_5`].
+/// Follows the first varint of a record. Lower values are those of [earlier formats](old_feed).
 const FORMAT_TAG: u8 = 5;
 
 /// The end of one record.
@@ -150,7 +151,19 @@ impl<'a> QueueRecord<'a> {
         state
             .find_change(sequence)
             .and_then(|record| Self::decode(sequence, record.version, record.value))
-            .or_else(|| format_5::find_record(state, sequence))
+            .or_else(|| Self::find_old_change(state, sequence))
+    }
+
+    /// Returns the change `sequence` of an earlier format as a record of its own.
+    #[cold]
+    fn find_old_change(state: &'a PartitionState, sequence: u64) -> Option<Self> {
+        let OldChange { end_offset, position, change } = old_feed::find_change(state, sequence)?;
+        let QueuedChange { group, sort_key, kind, version, transaction_id, row } = change;
+        let (key, version, mut body) = (Key { group, sort_key }, Some(version), Vec::new());
+        encode(&mut body, &transaction_id);
+        StoredChange { key, kind, version, terms: None, row, previous_row: None }.write(&mut body);
+        let (point, index) = (QueuePoint { sequence, offset: end_offset }, position.index);
+        Some(Self { point, index, position, change_count: 1, body: body.into() })
     }
 
     /// Iterates over the records after `point`, up to `end`.
@@ -235,7 +248,7 @@ pub(super) fn split_body(body: &[u8]) -> (&[u8], &[u8]) {
 /// Returns whether `value`, from an untrusted source, is that of a record of a queue.
 pub(super) fn is_valid_value(value: &[u8]) -> bool {
     let Some(record) = QueueRecord::decode(0, 0, value) else {
-        return format_5::is_valid_value(value);
+        return old_feed::is_valid_value(value);
     };
     let is_valid_change = |&(_, offset, _): &_| {
         let StoredChange { row, previous_row, .. } = record.read_change(offset);

@@ -14,7 +14,3 @@ pub const ROLE_GROUP: &[u8] = b"role";
 pub const OUTCOME_BASELINE_GROUP: &[u8] = b"outcome_baseline";
 /// The empty record that lasts from a restore, a promotion or a lossy recovery until the end of its command.
 pub const INCOMPLETE_OPENING_GROUP: &[u8] = b"incomplete_opening";
-/// The record of release 0.1 with the Unix time of the first primary.
-pub const OLD_CREATION_GROUP: &[u8] = b"created";
-/// The record of release 0.1 with the [`ClockPair`](crate::metadata::ClockPair) of the last import.
-pub const OLD_IMPORT_GROUP: &[u8] = b"last_import";

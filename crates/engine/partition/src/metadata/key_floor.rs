@@ -1,13 +1,12 @@
 //! The replicated limit of the idempotency keys that a partition knows (R33).
 
 use serde::{Deserialize, Serialize};
-use stampede_protocol::idempotency::OLD_MAX_KEY_CLOCK_SKEW;
+use stampede_migration::keys::MAX_CLOCK_SKEW_MS as OLD_MAX_CLOCK_SKEW_MS;
+use stampede_protocol::idempotency::ClockPair;
 use stampede_store::prefetch::prefetch_value;
 
 /// The group of the metadata record that holds the [`KeyFloor`].
 pub const KEY_FLOOR_GROUP: &[u8] = b"key_floor";
-/// How far release 0.1 let the time of a UUID be ahead.
-pub const OLD_MAX_CLOCK_SKEW_MS: u64 = OLD_MAX_KEY_CLOCK_SKEW.as_millis() as u64;
 
 /// One bound for each way in which a key states its age. Each change must join the entry that causes it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,15 +44,6 @@ impl KeyFloor {
         gap_end_ms
             .map_or(0, |end_ms| (unix_ms + OLD_MAX_CLOCK_SKEW_MS).saturating_sub(clock_ms - end_ms))
     }
-}
-
-/// One instant on the wall clock and on the partition's clock.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ClockPair {
-    /// The time on the wall clock.
-    pub unix_ms: u64,
-    /// The time on the partition's clock.
-    pub clock_ms: u64,
 }
 
 /// A date that only rises, and passes the date of each key before that is deleted.

@@ -3,20 +3,15 @@
 
 mod groups;
 mod key_floor;
-mod old_key_history;
 mod outcomes;
 mod records;
 mod validation;
 
 pub use groups::{
     AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, CLOCK_GROUP, INCOMPLETE_OPENING_GROUP,
-    LOG_READERS_GROUP, OLD_CREATION_GROUP, OLD_IMPORT_GROUP, OUTCOME_BASELINE_GROUP, ROLE_GROUP,
-    ReaderName, SEEN_GENERATION_GROUP,
+    LOG_READERS_GROUP, OUTCOME_BASELINE_GROUP, ROLE_GROUP, ReaderName, SEEN_GENERATION_GROUP,
 };
-pub use key_floor::{
-    ClockPair, DateFloor, FloorStep, KEY_FLOOR_GROUP, KeyFloor, OLD_MAX_CLOCK_SKEW_MS,
-};
-pub use old_key_history::{OLD_HISTORY_GROUP, OldHistory};
+pub use key_floor::{DateFloor, FloorStep, KEY_FLOOR_GROUP, KeyFloor};
 pub use outcomes::{HORIZON_GROUP, Horizon, OUTCOME_AGES_GROUP, OutcomeAges};
 pub use records::{
     decode_record, delete_record, read_metadata, to_key, write_metadata, write_record,

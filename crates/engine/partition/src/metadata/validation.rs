@@ -7,8 +7,7 @@ use stampede_protocol::transaction::TransactionResponse;
 use stampede_state::is_valid_block;
 
 use crate::metadata::{
-    ClockPair, HORIZON_GROUP, Horizon, KEY_FLOOR_GROUP, KeyFloor, OLD_CREATION_GROUP,
-    OLD_HISTORY_GROUP, OLD_IMPORT_GROUP, OUTCOME_AGES_GROUP, OUTCOME_BASELINE_GROUP, OldHistory,
+    HORIZON_GROUP, Horizon, KEY_FLOOR_GROUP, KeyFloor, OUTCOME_AGES_GROUP, OUTCOME_BASELINE_GROUP,
     OutcomeAges, SEEN_GENERATION_GROUP,
 };
 
@@ -41,9 +40,7 @@ fn is_valid_key_metadata(group: &[u8], value: &[u8]) -> bool {
         SEEN_GENERATION_GROUP => {
             decode(value).is_ok_and(|seen: u32| seen <= MAX_RESTORED_GENERATION)
         }
-        OLD_CREATION_GROUP | RESTORE_TIME_GROUP | SOURCE_END_GROUP => decode::<u64>(value).is_ok(),
-        OLD_IMPORT_GROUP => decode::<ClockPair>(value).is_ok(),
-        OLD_HISTORY_GROUP => decode::<OldHistory>(value).is_ok(),
+        RESTORE_TIME_GROUP | SOURCE_END_GROUP => decode::<u64>(value).is_ok(),
         _ => true,
     }
 }

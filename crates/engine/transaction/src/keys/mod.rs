@@ -4,33 +4,31 @@
 //! A wall clock can only add refusals, except that it dates a loss for the keys that name no lineage.
 
 mod failures;
-mod old_cancellations;
 mod queued_keys;
 mod status;
 
+use stampede_migration::keys::{FloorOrigin, MAX_CLOCK_SKEW_MS as OLD_MAX_CLOCK_SKEW_MS};
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::Execution;
 use stampede_partition::execution::key_lifetime::{
     DEFAULT_RETENTION_MS, MAX_CLOCK_SKEW_MS, ScaledDate, get_name, parse_date,
 };
 use stampede_partition::metadata::{
-    ClockPair, DateFloor, FloorStep, KEY_FLOOR_GROUP, KeyFloor, OLD_CREATION_GROUP,
-    OLD_HISTORY_GROUP, OLD_IMPORT_GROUP, OLD_MAX_CLOCK_SKEW_MS, OldHistory, SEEN_GENERATION_GROUP,
-    delete_record, read_metadata, write_metadata,
+    DateFloor, FloorStep, KEY_FLOOR_GROUP, KeyFloor, SEEN_GENERATION_GROUP, delete_record,
+    read_metadata, write_metadata,
 };
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::ClientGeneration;
-use stampede_protocol::idempotency::{GeneratedKey, KeyDate, is_failure, is_key_group};
-use stampede_protocol::mutation::Space;
+use stampede_protocol::id::{ClientGeneration, Lineage};
+use stampede_protocol::idempotency::{ClockPair, GeneratedKey, KeyDate, is_failure, is_key_group};
+use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::operation::iterate_keys;
-use stampede_protocol::recovery::{RESTORE_TIME_GROUP, SOURCE_END_GROUP, UNKNOWN_SOURCE_END_MS};
+use stampede_protocol::recovery::{SOURCE_END_GROUP, UNKNOWN_SOURCE_END_MS};
 use stampede_protocol::{RowRef, quote_bytes};
-use stampede_replication::RECOVERY_GROUP;
+use stampede_replication::{RECOVERY_GROUP, get_restore_index};
 use stampede_state::PackedKey;
 use stampede_store::Key;
 
 pub(crate) use self::failures::{PackedFailure, count_recent_failures};
-use self::old_cancellations::store_old_answers;
 pub(crate) use self::queued_keys::{QueuedKeys, close_queued_key};
 use self::status::is_cancelled;
 pub(crate) use self::status::{inspect_key, read_key, settle_key};
@@ -230,8 +228,7 @@ pub(crate) fn apply_due_steps(context: &mut Context) {
 /// Adds the floor of a new or upgraded partition, or a change of the retention, to the open entry.
 pub(crate) fn update_floor(context: &mut Context) {
     if read_metadata::<()>(context.primary.get_state(), KEY_FLOOR_GROUP).is_none() {
-        *context.service.key_floor = create_floor(context);
-        store_old_answers(context);
+        create_floor(context);
     }
     let retention_ms = context.messenger.turn.settings.key_retention.as_millis() as u64;
     let (clock_ms, floor) = (context.get_clock_ms(), &mut context.service.key_floor);
@@ -245,34 +242,29 @@ pub(crate) fn update_floor(context: &mut Context) {
     }
 }
 
-fn create_floor(context: &Context) -> KeyFloor {
+/// Creates the floor, and adds the conversion of any keys of an earlier format to the open entry.
+fn create_floor(context: &mut Context) {
     let state = context.primary.get_state();
-    let present = ClockPair { unix_ms: get_unix_ms(context), clock_ms: context.get_clock_ms() };
-    let creation =
-        read_metadata(state, OLD_CREATION_GROUP).map(|unix_ms| ClockPair { unix_ms, clock_ms: 0 });
-    // Directory format 3 recorded no losses.
-    let old_loss_clock_ms = if context.messenger.view.has_format_3_segments {
-        Some(present.clock_ms)
-    } else {
-        read_old_history(context).get_loss_ms()
+    let origin = FloorOrigin {
+        state,
+        present: ClockPair { unix_ms: get_unix_ms(context), clock_ms: context.get_clock_ms() },
+        is_format_3: context.messenger.view.is_from_format_3,
+        has_lost_commits: get_restore_index(state) > 0
+            || context.primary.get_epoch().get_lineage() != Lineage::default(),
     };
-    // Only a backup of release 0.1 has no floor, and its source may have committed UUIDs of the next minute.
-    let mut uuid = DateFloor::default();
-    if let Some(restore_ms) = read_metadata::<u64>(state, RESTORE_TIME_GROUP) {
-        uuid.raise_date(restore_ms.saturating_add(OLD_MAX_CLOCK_SKEW_MS + 1));
-    }
-    KeyFloor {
-        uuid,
-        history_start: read_metadata(state, OLD_IMPORT_GROUP).or(creation).unwrap_or(present),
-        creation: present,
-        old_loss_clock_ms,
-        undated_clock_ms: old_loss_clock_ms,
+    let mut floor = KeyFloor {
+        history_start: origin.get_history_start(),
+        creation: origin.present,
+        old_loss_clock_ms: origin.get_loss_clock_ms(),
+        undated_clock_ms: origin.get_loss_clock_ms(),
         ..KeyFloor::default()
+    };
+    floor.uuid.raise_date(origin.get_uuid_floor_ms());
+    for [group, sort_key, value] in &origin.convert_cancellations() {
+        let mutation = Mutation { space: Space::Rows, group, sort_key, value: Some(value) };
+        context.primary.open_entry().write_mutation(mutation);
     }
-}
-
-fn read_old_history(context: &Context) -> OldHistory {
-    read_metadata(context.primary.get_state(), OLD_HISTORY_GROUP).unwrap_or_default()
+    *context.service.key_floor = floor;
 }
 
 /// Logs a loss if the cluster has skipped generations. A lossy recovery of any partition can abort the

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_migration::keys::get_short_retention_end_ms;
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Execution, decode_row};
 use stampede_protocol::error::{Error, ErrorCode};
@@ -23,8 +24,8 @@ use stampede_store::{Key, Record};
 use super::queued_keys::enqueue_key;
 use super::{
     DEFAULT_RETENTION_MS, ScaledDate, get_name, get_unix_ms, is_expired, is_of_other_cluster,
-    parse_date, read_old_history, read_source_end_ms, record_generation_skip, require_generation,
-    select_floor, write_floor,
+    parse_date, read_source_end_ms, record_generation_skip, require_generation, select_floor,
+    write_floor,
 };
 use crate::bulk_requests::hold_value;
 use crate::caller::Caller;
@@ -306,7 +307,7 @@ fn read_closed_key(record: Record) -> Option<ClosedKey> {
 /// `key`.
 fn get_old_gap_end_ms(context: &Context, key: Key) -> Option<u64> {
     let floor = &context.service.key_floor;
-    let short_retention_end_ms = read_old_history(context).get_short_retention_end_ms(Some(key));
+    let short_retention_end_ms = get_short_retention_end_ms(context.primary.get_state(), key);
     Some(floor.old_loss_clock_ms.max(short_retention_end_ms)?.min(floor.creation.clock_ms))
 }
 

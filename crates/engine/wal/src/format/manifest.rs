@@ -4,12 +4,11 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stampede_protocol::frame::read_trailing_field;
+use stampede_protocol::frame::Removed;
 use stampede_protocol::id::PartitionId;
 
-use super::envelope::Envelope;
+use super::envelope::{Envelope, FORMAT_VERSION};
 use super::image::StoredImage;
-use super::version3;
 use crate::error::{IoContext, WalError};
 use crate::file_system::{BlockBuffer, FileSystem};
 
@@ -29,18 +28,11 @@ pub(crate) struct Manifest {
     pub(crate) started_segment_count: u64,
     /// The last known size of the data.
     pub(crate) data_bytes: u64,
-    /// For each [`PartitionId::to_index`], how many of the first segments the partition does not need. Only
-    /// formats 4 and 5 have any, and [`Self::from_envelope`] converts them to `bases`.
-    pub(crate) obsolete_segment_counts: Vec<usize>,
-    /// In the order of their groups. Format 4 ends before this field.
-    #[serde(deserialize_with = "read_trailing_field")]
-    pub(crate) fragments: Vec<Fragment>,
+    /// Only a manifest that `stampede-migration` has yet to convert has any.
+    pub(crate) removed_lists: [Vec<Removed>; 2],
     /// For each [`PartitionId::to_index`], its last switch. A later one can only be in `open_segments`.
-    /// Format 5 ends before this field.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub(crate) bases: Vec<Option<Arc<PartitionBase>>>,
     /// The group after the last switch in `bases`. No earlier group number may be used again.
-    #[serde(deserialize_with = "read_trailing_field")]
     pub(crate) durable_end_group: u64,
 }
 
@@ -59,24 +51,6 @@ pub(crate) struct PartitionBase {
     pub(crate) image: StoredImage,
 }
 
-/// A file to which format 5 has moved consecutive groups of a sealed segment. It has one group, with
-/// their records and with the number and the history of the first.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Fragment {
-    pub(crate) entry: SegmentEntry,
-    pub(crate) first_group: u64,
-    pub(crate) end_group: u64,
-}
-
-/// The own file of a sealed segment, or one of its fragments.
-#[derive(Clone, Copy)]
-pub(crate) struct LogFile {
-    /// Describes only this file.
-    pub(crate) sealed: SealedSegment,
-
-    pub(crate) is_fragment: bool,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SegmentEntry {
     pub(crate) file_number: u64,
@@ -91,30 +65,17 @@ pub(crate) struct SealedSegment {
     pub(crate) entry: SegmentEntry,
     /// The number of the first group after the segment.
     pub(crate) end_group: u64,
-    /// Whether the segment has the frames of format 3. Together they count as one group.
-    pub(crate) is_version3: bool,
+    /// Only a manifest that `stampede-migration` has yet to convert sets this.
+    removed_flag: Option<Removed>,
 }
 
 impl Manifest {
-    /// Decodes the manifest file. Converting one of format 3 reads its last segments.
-    pub(crate) fn from_envelope(
-        envelope: &Envelope,
-        file_system: &impl FileSystem,
-    ) -> Result<Self, WalError> {
-        if envelope.version == version3::VERSION {
-            return version3::convert_manifest(&envelope.payload, file_system);
+    /// Decodes the manifest file.
+    pub(crate) fn from_envelope(envelope: &Envelope) -> Result<Self, WalError> {
+        if envelope.version < FORMAT_VERSION {
+            return Err(WalError::UnconvertedManifest(envelope.version));
         }
-        let mut manifest: Self = postcard::from_bytes(&envelope.payload)?;
-        for (index, count) in
-            std::mem::take(&mut manifest.obsolete_segment_counts).into_iter().enumerate()
-        {
-            if let Some(last_obsolete) = manifest.sealed_segments.iter().take(count).next_back() {
-                let start = RecordPosition { group: last_obsolete.end_group, index: 0 };
-                let base = PartitionBase { start, image: StoredImage::default() };
-                manifest.replace_base(PartitionId::from_index(index), base);
-            }
-        }
-        Ok(manifest)
+        Ok(postcard::from_bytes(&envelope.payload)?)
     }
 
     pub(crate) fn encode_payload(&self) -> Vec<u8> {
@@ -124,27 +85,6 @@ impl Manifest {
     /// Returns the number of the first group after the sealed segments.
     pub(crate) fn get_end_group(&self) -> u64 {
         self.sealed_segments.last().map_or(self.first_group, |segment| segment.end_group)
-    }
-
-    /// Returns the files of the sealed segments, in the order of their groups.
-    pub(crate) fn list_files(&self) -> Vec<LogFile> {
-        let (mut files, mut remainder) = (Vec::new(), &self.fragments[..]);
-        for &segment in &self.sealed_segments {
-            let count =
-                remainder.partition_point(|fragment| fragment.end_group <= segment.end_group);
-            let fragments;
-            (fragments, remainder) = remainder.split_at(count);
-            let end_group = fragments.first().map_or(segment.end_group, |first| first.first_group);
-            files.push(LogFile {
-                sealed: SealedSegment { end_group, ..segment },
-                is_fragment: false,
-            });
-            for &Fragment { entry, end_group, .. } in fragments {
-                let sealed = SealedSegment { entry, end_group, is_version3: false };
-                files.push(LogFile { sealed, is_fragment: true });
-            }
-        }
-        files
     }
 
     /// Returns the position of the first record in the log that `partition` needs.
@@ -176,7 +116,7 @@ impl Manifest {
     pub(crate) fn seal_segment(&mut self, entry: SegmentEntry, end_group: u64) -> bool {
         let has_groups = end_group > self.get_end_group();
         if has_groups {
-            self.sealed_segments.push(SealedSegment { entry, end_group, is_version3: false });
+            self.sealed_segments.push(SealedSegment { entry, end_group, removed_flag: None });
         }
         has_groups
     }
@@ -200,11 +140,7 @@ impl Manifest {
         if let Some(last) = self.sealed_segments[..count].last() {
             self.first_group = last.end_group;
         }
-        let fragment_count =
-            self.fragments.partition_point(|fragment| fragment.end_group <= self.first_group);
-        let fragments = self.fragments.drain(..fragment_count).map(|fragment| fragment.entry);
-        let segments = self.sealed_segments.drain(..count).map(|segment| segment.entry);
-        segments.chain(fragments).map(|entry| entry.file_number).collect()
+        self.sealed_segments.drain(..count).map(|segment| segment.entry.file_number).collect()
     }
 }
 
@@ -228,7 +164,8 @@ impl SegmentEntry {
     }
 }
 
-pub(crate) fn format_segment_name(file_number: u64) -> String {
+/// Returns the name of the file `file_number` of the pool.
+pub fn format_segment_name(file_number: u64) -> String {
     format!("wal-{file_number:06}.log")
 }
 

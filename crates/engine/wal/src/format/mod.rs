@@ -9,7 +9,6 @@ pub(crate) mod group;
 pub(crate) mod history;
 pub(crate) mod image;
 pub(crate) mod manifest;
-pub(crate) mod version3;
 
 /// Removes the first `N` bytes from `input`, and returns them.
 #[inline]

@@ -40,7 +40,7 @@ impl DamageMap {
                 self.add_missing_groups(next_group..group.number, segment.get_history(group));
             }
             self.add_partitions(&group.damaged_partitions, group.number);
-            next_group = group.end_number;
+            next_group = group.number + 1;
         }
         next_group
     }
@@ -66,7 +66,7 @@ impl DamageMap {
     /// Names the affected partitions, and the file of the last damaged group.
     pub(super) fn create_error(&self, manifest: &Manifest) -> WalError {
         let last_group = self.find_last_group();
-        let mut segments = manifest.list_files().into_iter().map(|file| file.sealed);
+        let mut segments = manifest.sealed_segments.iter();
         let segment = segments.find(|segment| Some(segment.end_group) > last_group);
         let name =
             segment.map_or(MANIFEST_FILE.to_owned(), |segment| segment.entry.get_file_name());

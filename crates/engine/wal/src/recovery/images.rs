@@ -45,8 +45,8 @@ impl<F: FileSystem> Recovery<F> {
     /// Returns the size on disk of all images and segments.
     pub fn count_stored_bytes(&self) -> u64 {
         let extents = self.manifest.iterate_bases().flat_map(|(_, base)| &base.image.extents);
-        let files = self.manifest.list_files().into_iter();
-        extents.map(|extent| extent.length).chain(files.map(|file| file.sealed.entry.length)).sum()
+        let segments = self.manifest.sealed_segments.iter();
+        extents.map(|extent| extent.length).chain(segments.map(|sealed| sealed.entry.length)).sum()
     }
 
     /// Passes the chunks of the image of `partition` to `consume`, in order. It stops at a damaged or

@@ -31,8 +31,6 @@ use crate::writer::{Directory, WalWriter};
 
 /// Starts the names of the segments that were set aside.
 const DAMAGED_PREFIX: &str = "damaged-";
-/// Format 5 reserved space in this file.
-const SCRATCH_FILE: &str = "scratch";
 const DIRECTORY: &str = ".";
 
 /// A data directory that has been opened but not yet written.
@@ -73,7 +71,7 @@ impl<F: FileSystem> Recovery<F> {
         let mut manifest_file = MirroredFile::new(MANIFEST_FILE, &options);
         let mut manifest = Manifest { first_group: watermark.end_group, ..Manifest::default() };
         let lost_file_name = if let Some(envelope) = manifest_file.read_content(&file_system)? {
-            manifest = Manifest::from_envelope(&envelope, &file_system)?;
+            manifest = Manifest::from_envelope(&envelope)?;
             let end_group = watermark_error.is_none().then_some(watermark.end_group);
             seal_open_segments(&mut manifest, end_group, &file_system)?;
             (cluster_record.is_none() && !manifest.sealed_segments.is_empty())
@@ -108,11 +106,6 @@ impl<F: FileSystem> Recovery<F> {
         self.watermark_error.as_ref()
     }
 
-    /// Returns whether the log still has segments of directory format 3.
-    pub fn has_format_3_segments(&self) -> bool {
-        self.manifest.sealed_segments.iter().any(|segment| segment.is_version3)
-    }
-
     /// Passes each segment to `consume`, in order. The records in them reach from the end of each
     /// partition's image to at least the last batch that was reported durable.
     /// `consume` may hand the segment to other threads, through bounded queues; its buffer is
@@ -133,7 +126,7 @@ impl<F: FileSystem> Recovery<F> {
         let mut history = PartitionHistory::default();
         let last_start_group =
             self.manifest.iterate_bases().map(|(_, base)| base.start.group).max();
-        let files = self.manifest.list_files();
+        let files = &self.manifest.sealed_segments;
         let inspect_segment = |file_index: usize, mut segment: Segment| {
             if Some(next_group) <= last_damaged_group {
                 segment.skip_records(|partition, position| {
@@ -157,7 +150,7 @@ impl<F: FileSystem> Recovery<F> {
             segment
         };
         let thread_count = self.options.reader_thread_count;
-        read_segments(&self.file_system, &files, thread_count, inspect_segment)?;
+        read_segments(&self.file_system, files, thread_count, inspect_segment)?;
         if next_group < end_group {
             let is_adjacent = self.watermark.end_group == end_group;
             let last_history = if is_adjacent { &self.watermark.history[..] } else { &[] };
@@ -190,9 +183,6 @@ impl<F: FileSystem> Recovery<F> {
         manifest_file.write_payload(&file_system, &saved_manifest)?;
         if let Some(cluster_record) = &self.cluster_record {
             cluster_file.write_payload(&file_system, cluster_record)?;
-        }
-        if file_system.get_file_length(SCRATCH_FILE).is_ok() {
-            file_system.remove_file(SCRATCH_FILE).add_context("remove", SCRATCH_FILE)?;
         }
         let mut file_numbers = list_segment_files(&file_system)?;
         if !options.is_durable && !manifest.sealed_segments.is_empty() {
@@ -246,7 +236,8 @@ impl<F: FileSystem> Recovery<F> {
     }
 }
 
-fn list_segment_files(file_system: &impl FileSystem) -> Result<Vec<u64>, WalError> {
+/// Returns the numbers of the files of the pool.
+pub fn list_segment_files(file_system: &impl FileSystem) -> Result<Vec<u64>, WalError> {
     let names = file_system.list_files().add_context("list", DIRECTORY)?;
     Ok(names.iter().filter_map(|name| parse_segment_name(name)).collect())
 }
@@ -289,8 +280,7 @@ fn seal_open_segments(
                 manifest.replace_base(partition, base);
             }
         }
-        let layout = groups.last().and_then(|group| group.layout.as_ref());
-        let length = layout.map_or(0, |layout| layout.get_end_offset() as u64);
+        let length = groups.last().map_or(0, |group| group.layout.get_end_offset() as u64);
         if first_group.is_some() || manifest.open_segments.is_empty() {
             sealed_segments.push((SegmentEntry { length, ..entry }, end_group));
         }

@@ -6,18 +6,19 @@ use std::sync::Arc;
 use super::Segment;
 use crate::error::WalError;
 use crate::file_system::FileSystem;
-use crate::format::manifest::LogFile;
+use crate::format::manifest::SealedSegment;
 
 /// Passes `segments` and their indexes to `consume`, while `thread_count` threads load the next ones.
 /// `consume` returns the segment, whose buffers are reused once it has no other owner.
 pub(super) fn read_segments(
     file_system: &impl FileSystem,
-    segments: &[LogFile],
+    segments: &[SealedSegment],
     thread_count: usize,
     mut consume: impl FnMut(usize, Segment) -> Arc<Segment>,
 ) -> Result<(), WalError> {
-    let load_segment =
-        |sealed, mut segment: Segment| segment.load_sealed(file_system, sealed).map(|()| segment);
+    let load_segment = |sealed: SealedSegment, mut segment: Segment| {
+        segment.load_groups(file_system, sealed.entry).map(|()| segment)
+    };
     let mut buffers = Vec::new();
     if thread_count == 0 {
         for (index, &sealed) in segments.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use stampede_protocol::frame::{Frame, decode};
+use stampede_protocol::frame::decode;
 use stampede_protocol::id::PartitionId;
 
 use crate::batch::Record;
@@ -11,10 +11,7 @@ use crate::file_system::{BlockBuffer, FileSystem};
 use crate::format::batch::{DirectoryEntry, DirectoryHeader, SwitchRecord};
 use crate::format::group::GroupLayout;
 use crate::format::history::PartitionHistory;
-use crate::format::manifest::{
-    LogFile, PartitionBase, RecordPosition, SealedSegment, SegmentEntry,
-};
-use crate::format::version3;
+use crate::format::manifest::{PartitionBase, RecordPosition, SealedSegment, SegmentEntry};
 
 /// The verified records of one segment. All workers can read it at the same time.
 #[derive(Default)]
@@ -38,10 +35,7 @@ struct RecordLocation {
 
 pub(super) struct LoadedGroup {
     pub(super) number: u64,
-    /// The number of the next group. That of a fragment stands for several.
-    pub(super) end_number: u64,
-    /// `None` in format 3.
-    pub(super) layout: Option<GroupLayout>,
+    pub(super) layout: GroupLayout,
     /// The partitions of the records that fail their checksum.
     pub(super) damaged_partitions: Vec<PartitionId>,
     /// The intact switches, in order.
@@ -60,37 +54,18 @@ impl Segment {
         })
     }
 
-    /// Returns whether the file of `sealed` has all of its groups, in the current format and without damage.
+    /// Returns whether the file of `sealed` has all of its groups without damage.
     pub(crate) fn is_intact(&self, sealed: SealedSegment) -> bool {
         let end_offset = self.groups.iter().try_fold(0, |offset, group| {
-            let layout = group.layout.as_ref().filter(|_| group.damaged_partitions.is_empty())?;
-            (layout.get_start_offset() == offset).then(|| layout.get_end_offset())
+            (group.damaged_partitions.is_empty() && group.layout.get_start_offset() == offset)
+                .then(|| group.layout.get_end_offset())
         });
         end_offset.is_some()
-            && self.groups.last().is_some_and(|last| last.end_number == sealed.end_group)
-    }
-
-    pub(crate) fn load_sealed(
-        &mut self,
-        file_system: &impl FileSystem,
-        LogFile { sealed, is_fragment, .. }: LogFile,
-    ) -> Result<(), WalError> {
-        if !sealed.is_version3 {
-            self.load_groups(file_system, sealed.entry)?;
-            if is_fragment && let Some(group) = self.groups.first_mut() {
-                group.end_number = sealed.end_group;
-            }
-            return Ok(());
-        }
-        self.read_content(file_system, sealed.entry)?;
-        if version3::extract_records(&self.content, sealed.entry, &mut self.decompressed) {
-            self.add_version3_group(sealed.end_group - 1);
-        }
-        Ok(())
+            && self.groups.last().is_some_and(|last| last.number + 1 == sealed.end_group)
     }
 
     /// Loads every group of the file of `entry`. After a damaged one it searches the later blocks.
-    pub(super) fn load_groups<F: FileSystem>(
+    pub(crate) fn load_groups<F: FileSystem>(
         &mut self,
         file_system: &F,
         entry: SegmentEntry,
@@ -116,15 +91,14 @@ impl Segment {
 
     /// Returns the partition history that `group` holds.
     pub(super) fn get_history(&self, group: &LoadedGroup) -> &[u8] {
-        group.layout.as_ref().map_or(&[], |layout| layout.get_history(&self.content))
+        group.layout.get_history(&self.content)
     }
 
     /// Returns the history for a group that follows the segment as number `end_group`.
     pub(super) fn create_history(&self, end_group: u64) -> PartitionHistory {
         let numbered_groups = self.groups.iter().rev().zip((0..end_group).rev());
-        let adjacent_count = numbered_groups
-            .take_while(|(group, number)| group.number == *number && group.layout.is_some())
-            .count();
+        let adjacent_count =
+            numbered_groups.take_while(|(group, number)| group.number == *number).count();
         let mut history = PartitionHistory::default();
         for group in &self.groups[self.groups.len() - adjacent_count..] {
             let locations = &self.records[group.record_range.clone()];
@@ -205,38 +179,7 @@ impl Segment {
         }
         let record_range = first_record..records.len();
         let number = layout.number;
-        groups.push(LoadedGroup {
-            number,
-            end_number: number + 1,
-            layout: Some(layout),
-            switches,
-            damaged_partitions,
-            record_range,
-        });
-    }
-
-    fn add_version3_group(&mut self, number: u64) {
-        let mut frames = &self.decompressed[..];
-        while let Ok(Some(frame)) = Frame::split(&mut frames, usize::MAX) {
-            let length = frame.get_body().len();
-            self.records.push(RecordLocation {
-                start: self.decompressed.len() - frames.len() - length,
-                length: length as u32,
-                partition: frame.partition,
-                is_decompressed: true,
-                is_skipped: false,
-            });
-        }
-        let record_range = 0..self.records.len();
-        let damaged_partitions = Vec::new();
-        self.groups.push(LoadedGroup {
-            number,
-            end_number: number + 1,
-            layout: None,
-            switches: Vec::new(),
-            damaged_partitions,
-            record_range,
-        });
+        groups.push(LoadedGroup { number, layout, switches, damaged_partitions, record_range });
     }
 }
 

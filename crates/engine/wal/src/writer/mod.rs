@@ -128,7 +128,7 @@ impl<F: FileSystem> WalWriter<F> {
             length.is_ok_and(|length| length < options.segment_bytes)
         };
         let segment_numbers = BTreeSet::from_iter(
-            manifest.list_files().iter().map(|file| file.sealed.entry.file_number),
+            manifest.sealed_segments.iter().map(|sealed| sealed.entry.file_number),
         );
         let extents = manifest.iterate_bases().flat_map(|(_, base)| &base.image.extents);
         // A file that the manifest lists may be missing.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 pub(super) struct SpareFiles {
     /// The last one is used first.
     file_numbers: VecDeque<u64>,
-    /// The files, spare or not, that are shorter than a segment and so are no reserve. Format 5 has left them.
+    /// The files, spare or not, that are shorter than a segment and so are no reserve. A conversion leaves them.
     short_file_numbers: Vec<u64>,
     /// Those of them that are spare.
     obsolete_file_numbers: Vec<u64>,

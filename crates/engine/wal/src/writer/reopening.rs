@@ -15,24 +15,20 @@ impl<F: FileSystem> WalWriter<F> {
     /// for another. It blocks, and must precede all other calls. After an error the log starts a new segment.
     pub fn reopen_last_segment(&mut self, free_bytes: u64) -> Result<(), WalError> {
         let manifest = &self.segments.manifest;
-        let Some(last) = manifest.list_files().pop() else { return Ok(()) };
+        let Some(&last) = manifest.sealed_segments.last() else { return Ok(()) };
         // A replay would skip the new records of a partition for which the segment is obsolete.
         let is_obsolete =
-            manifest.iterate_bases().any(|(_, base)| base.start.group >= last.sealed.end_group);
-        if !self.options.is_durable
-            || free_bytes >= self.options.segment_bytes
-            || last.is_fragment
-            || is_obsolete
-        {
+            manifest.iterate_bases().any(|(_, base)| base.start.group >= last.end_group);
+        if !self.options.is_durable || free_bytes >= self.options.segment_bytes || is_obsolete {
             return Ok(());
         }
         let directory = self.directory.as_mut().expect("no maintenance is in progress");
         let (file_system, mut segment) = (&*directory.file_system, Segment::default());
-        segment.load_sealed(file_system, last)?;
-        if !segment.is_intact(last.sealed) {
+        segment.load_groups(file_system, last.entry)?;
+        if !segment.is_intact(last) {
             return Ok(());
         }
-        let (name, length) = (last.sealed.entry.get_file_name(), last.sealed.entry.length);
+        let (name, length) = (last.entry.get_file_name(), last.entry.length);
         let file_length = file_system.get_file_length(&name).add_context("reopen", &name)?;
         let capacity_bytes =
             self.options.segment_bytes.min(file_length - file_length % F::BLOCK_BYTES as u64);
@@ -47,10 +43,10 @@ impl<F: FileSystem> WalWriter<F> {
         let file = file_system.open_file(&name, 0).add_context("reopen", &name)?;
         file.write_durably(&zeros, length).add_context("reopen", &name)?;
         // The manifest no longer proves that the last group was durable.
-        let watermark = Watermark::new::<F>(last.sealed.end_group, &self.history);
+        let watermark = Watermark::new::<F>(last.end_group, &self.history);
         directory.watermark_file.write_watermark(&watermark)?;
 
-        let entry = SegmentEntry { length: capacity_bytes, ..last.sealed.entry };
+        let entry = SegmentEntry { length: capacity_bytes, ..last.entry };
         let mut manifest = manifest.clone();
         manifest.sealed_segments.pop();
         manifest.open_segments.push(entry);

@@ -202,13 +202,11 @@ fn oldest_image_continues_alone_if_several_do_not_fit_and_none_if_it_does_not() 
 }
 
 #[test]
-fn short_spare_files_and_the_scratch_file_of_format_5_are_removed() {
+fn short_spare_file_is_removed() {
     let disk = MemoryFileSystem::new(0);
     write_batches(disk.clone(), true, 1).close().unwrap();
     let names = disk.list_files().unwrap();
-    for name in ["scratch", "wal-000077.log"] {
-        disk.open_file(name, 128).unwrap();
-    }
+    disk.open_file("wal-000077.log", 128).unwrap();
     open_log(disk.clone(), create_options(true, 2)).unwrap().0.flush_blocking().unwrap();
     assert_eq!(disk.list_files().unwrap(), names);
 }

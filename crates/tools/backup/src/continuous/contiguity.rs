@@ -2,18 +2,16 @@
 //!
 //! The versions of the records do not show that, because an election or a move logs entries without records.
 //! So a manifest lists the entries that its objects hold. Those of release 0.2.0 do not, and allow only
-//! the weaker [`LegacyGapDetector`].
+//! the weaker [`GapDetector`](stampede_migration::backup_gaps::GapDetector).
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 
+use stampede_migration::backup_gaps::EntryRange;
 use stampede_protocol::id::{LogIndex, PartitionId};
-use stampede_protocol::mutation::VersionedMutation;
 
 use super::location::{Chain, create_damage_error};
 use super::manifest::Manifest;
 use crate::BackupError;
-use crate::capture::CaptureEvent;
 
 /// The log entries that the manifests of one chain have listed, from the first manifest on.
 #[derive(Default)]
@@ -64,92 +62,5 @@ impl EntryTracker {
             }
         }
         Ok(unproven)
-    }
-}
-
-/// Consecutive log entries of one partition.
-pub(super) type EntryRange = (PartitionId, RangeInclusive<LogIndex>);
-
-/// The entries that a manifest of release 0.2.0 may omit.
-pub(super) struct UnprovenEntries {
-    /// The number of objects in that manifest and all earlier ones.
-    pub object_count: usize,
-    pub ranges: Vec<EntryRange>,
-}
-
-/// Finds the entries that release 0.2.0 has counted as stored, and of which no object holds a record.
-///
-/// It finds every lost entry. It also reports entries without records, if one was the last of its
-/// partition in a full manifest.
-pub(super) struct LegacyGapDetector {
-    remaining: VecDeque<UnprovenEntries>,
-    max_versions: BTreeMap<PartitionId, LogIndex>,
-    gaps: BTreeMap<PartitionId, Vec<RangeInclusive<LogIndex>>>,
-}
-
-impl LegacyGapDetector {
-    pub fn new(remaining: VecDeque<UnprovenEntries>) -> Self {
-        Self { remaining, max_versions: BTreeMap::new(), gaps: BTreeMap::new() }
-    }
-
-    /// Takes the next `event`, which is in the object `object_index`.
-    pub fn add_event(&mut self, object_index: usize, event: &CaptureEvent, is_in_cut: bool) {
-        self.finish_manifests(object_index);
-        if self.remaining.is_empty() && self.gaps.is_empty() {
-            return;
-        }
-        match event {
-            CaptureEvent::ImageStarted(partition) if is_in_cut => {
-                self.max_versions.remove(partition);
-                self.gaps.remove(partition);
-            }
-            CaptureEvent::Image(partition, records) if is_in_cut => {
-                self.record_versions(*partition, records)
-            }
-            CaptureEvent::Log(partition, records) => {
-                // Without a restart, the next manifest has the records.
-                if let Some(gaps) = self.gaps.get_mut(partition)
-                    && let Ok(first) = VersionedMutation::read(&mut &records[..])
-                {
-                    gaps.retain(|gap| !gap.contains(&first.version));
-                }
-                self.record_versions(*partition, records);
-            }
-            _ => {}
-        }
-    }
-
-    /// Returns a description of the gaps, if there are any.
-    pub fn describe_gaps(mut self) -> Option<String> {
-        self.finish_manifests(usize::MAX);
-        self.gaps.retain(|_, gaps| !gaps.is_empty());
-        let (partition, gaps) = self.gaps.first_key_value()?;
-        Some(format!(
-            "no record of the log entries {} to {} of partition {partition} (partitions with such a gap: {})",
-            gaps[0].start(),
-            gaps[0].end(),
-            self.gaps.len()
-        ))
-    }
-
-    fn record_versions(&mut self, partition: PartitionId, records: &[u8]) {
-        let max_version = self.max_versions.entry(partition).or_default();
-        let versions = VersionedMutation::iterate(records).flatten().map(|record| record.version);
-        *max_version = versions.fold(*max_version, LogIndex::max);
-    }
-
-    /// Records the gaps of the manifests that end before the object `object_index`.
-    fn finish_manifests(&mut self, object_index: usize) {
-        while self.remaining.front().is_some_and(|next| next.object_count <= object_index) {
-            for (partition, range) in
-                self.remaining.pop_front().into_iter().flat_map(|next| next.ranges)
-            {
-                let next_version = self.max_versions.get(&partition).map_or(0, |max| max + 1);
-                let gap = next_version.max(*range.start())..=*range.end();
-                if !gap.is_empty() {
-                    self.gaps.entry(partition).or_default().push(gap);
-                }
-            }
-        }
     }
 }

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
+use stampede_migration::backup_gaps::{GapDetector, UnprovenEntries};
 use stampede_protocol::frame::decode_next;
 use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::wall_clock::MAX_COMMIT_CLOCK_LEAD;
 use stampede_state::select_table_records;
 
-use super::contiguity::{EntryTracker, LegacyGapDetector, UnprovenEntries};
+use super::contiguity::EntryTracker;
 use super::format_time;
 use super::head::{ChainTail, check_head};
 use super::location::{Chain, Location, Marker, create_damage_error};
@@ -304,12 +305,13 @@ pub async fn extract_backup(
         (&objects[..plan.object_count], plan.last_manifest);
     // A cut precedes the entries that its own manifest omits.
     unproven_entries.retain(|unproven| unproven.object_count <= first_index);
-    let mut gap_detector = LegacyGapDetector::new(unproven_entries);
+    let mut gap_detector = GapDetector::new(unproven_entries);
     let mut assembler = FileAssembler::new(plan.cluster, output)?;
     let downloads = stream::iter(paths).map(|(path, _)| location.read_object(path.clone()));
     let mut objects = downloads.buffered(DOWNLOAD_CONCURRENCY).enumerate();
     while let Some((index, object)) = objects.next().await {
         report("downloading", index as u64, paths.len() as u64);
+        gap_detector.start_object(index);
         let annotate_error = |error| {
             let intact_cuts = cuts.iter().filter(|&&(object_count, _)| object_count <= index);
             append_last_time(error, intact_cuts.map(|&(_, timestamp)| timestamp).max())
@@ -325,7 +327,18 @@ pub async fn extract_backup(
             let mut event =
                 decode_next(&mut events).map_err(|_| create_damage_error(path, "is malformed"))?;
             let is_in_cut = index < first_index || remaining_count > 0;
-            gap_detector.add_event(index, &event, is_in_cut);
+            match &event {
+                CaptureEvent::ImageStarted(partition) if is_in_cut => {
+                    gap_detector.start_image(*partition)
+                }
+                CaptureEvent::Image(partition, records) if is_in_cut => {
+                    gap_detector.add_records(*partition, records)
+                }
+                CaptureEvent::Log(partition, records) => {
+                    gap_detector.add_log_records(*partition, records)
+                }
+                _ => {}
+            }
             if !is_in_cut {
                 continue;
             }

@@ -23,9 +23,9 @@ impl Worker {
         self.environment.view.expected_cluster_name = name;
     }
 
-    /// Tells the worker whether its data is being upgraded.
-    pub fn set_history_sources(&mut self, has_format_3_segments: bool) {
-        self.environment.view.has_format_3_segments = has_format_3_segments;
+    /// Tells the worker whether its directory was converted from format 3.
+    pub fn set_directory_origin(&mut self, is_from_format_3: bool) {
+        self.environment.view.is_from_format_3 = is_from_format_3;
     }
 }
 

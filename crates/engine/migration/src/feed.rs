@@ -1,17 +1,14 @@
 //! Reads the queued changes of directory formats 4 and 5, which have no timestamps.
 //!
-//! Each has its own sequence number. Its record is the end offset, a [`RowLocation`] and the
+//! Each has its own sequence number. Its record is the end offset, the row's location and the
 //! [`QueuedChange`]. Consecutive deletions share the record of the last one.
 
 use serde::Deserialize;
 use stampede_protocol::feed::{ChangePosition, QueuedChange};
-use stampede_protocol::frame::{decode_next, encode};
+use stampede_protocol::frame::decode_next;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::operation::validate_row;
 use stampede_state::PartitionState;
-use stampede_store::Key;
-
-use crate::feed::record::{QueuePoint, QueueRecord, StoredChange};
 
 /// The changes in one record.
 const MAX_RUN_LENGTH: usize = 16;
@@ -21,7 +18,7 @@ const MAX_RUN_LENGTH: usize = 16;
 enum RowLocation {
     /// In the change, if it has one.
     Change,
-    /// Where that of a [`StoredChange`] without a row is.
+    /// In the table, or in a later change.
     Table,
     /// In the change, to which a later entry has moved it. The change is that of the entry with this index.
     Moved(LogIndex),
@@ -34,9 +31,18 @@ enum RowLocation {
 /// The size of the next change, the group or nothing if it is that of the next change, and the sort key.
 type EarlierDeletion<'a> = (u64, &'a [u8], &'a [u8]);
 
-/// Returns the change `sequence` as a record of its own.
-#[cold]
-pub(super) fn find_record(state: &PartitionState, sequence: u64) -> Option<QueueRecord<'_>> {
+/// One queued change.
+pub struct OldChange<'a> {
+    /// The size of its queue up to its end.
+    pub end_offset: u64,
+    /// Its position, whose index is that of the entry that has applied it.
+    pub position: ChangePosition,
+    /// The change.
+    pub change: QueuedChange<'a>,
+}
+
+/// Returns the change `sequence`, if an old record holds it.
+pub fn find_change(state: &PartitionState, sequence: u64) -> Option<OldChange<'_>> {
     let (distance, record) = (0..MAX_RUN_LENGTH).find_map(|distance| {
         Some((distance, state.find_change(sequence.checked_add(distance as u64)?)?))
     })?;
@@ -53,16 +59,11 @@ pub(super) fn find_record(state: &PartitionState, sequence: u64) -> Option<Queue
         RowLocation::Restored(sequence) => ChangePosition { index: record.version, sequence },
         _ => ChangePosition { index: record.version, sequence },
     };
-    let QueuedChange { group, sort_key, kind, version, transaction_id, row } = change;
-    let (key, version, mut body) = (Key { group, sort_key }, Some(version), Vec::new());
-    encode(&mut body, &transaction_id);
-    StoredChange { key, kind, version, terms: None, row, previous_row: None }.write(&mut body);
-    let (point, index) = (QueuePoint { sequence, offset }, position.index);
-    Some(QueueRecord { point, index, position, change_count: 1, body: body.into() })
+    Some(OldChange { end_offset: offset, position, change })
 }
 
 /// Returns whether `value`, from an untrusted source, is that of a record.
-pub(super) fn is_valid_value(mut value: &[u8]) -> bool {
+pub fn is_valid_value(mut value: &[u8]) -> bool {
     let Ok((_, location, change)) = decode_next::<(u64, RowLocation, QueuedChange)>(&mut value)
     else {
         return false;

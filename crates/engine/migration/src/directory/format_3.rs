@@ -1,4 +1,4 @@
-//! Reads format 3. Its segments stay in the log until checkpoints have replaced them.
+//! Reads the manifest and the segments of format 3.
 //!
 //! A frame is `[marker: u64][length: u64][synced length: u64][checksum: u64][records]`. The synced
 //! length is how much of the segment was durable when the frame was written. The first frame has the
@@ -8,18 +8,17 @@
 use std::borrow::Cow;
 
 use serde::Deserialize;
+use stampede_wal::{FileSystem, WalError, raw};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::manifest::{Manifest, SealedSegment, SegmentEntry};
-use crate::error::WalError;
-use crate::file_system::{BlockBuffer, FileSystem, sync_existing_file};
 
-pub(crate) const VERSION: u32 = 3;
+pub(super) const VERSION: u32 = 3;
 const FRAME_HEADER_BYTES: usize = 32;
 const COMPRESSED_BIT: u64 = 1 << 63;
 
 #[derive(Deserialize)]
-struct Version3Manifest {
+struct Format3Manifest {
     sealed_segments: Vec<SegmentEntry>,
     active_segment: Option<SegmentEntry>,
     started_segment_count: u64,
@@ -29,19 +28,17 @@ struct Version3Manifest {
 
 /// Decodes a manifest, and seals its open segments. A damaged one keeps a length that its frames do
 /// not reach, so that the replay finds the damage.
-pub(crate) fn convert_manifest(
+pub(super) fn convert_manifest(
     payload: &[u8],
     file_system: &impl FileSystem,
 ) -> Result<Manifest, WalError> {
-    let manifest: Version3Manifest = postcard::from_bytes(payload)?;
+    let manifest: Format3Manifest = postcard::from_bytes(payload)?;
     let mut entries = manifest.sealed_segments;
     let sealed_count = entries.len();
-    let mut content = BlockBuffer::default();
     // The length that the first frame of the following segment declares.
     let mut declared_length = None;
     for entry in manifest.next_segment.into_iter().chain(manifest.active_segment) {
-        sync_existing_file(file_system, &entry.get_file_name())?;
-        entry.read_content(file_system, &mut content)?;
+        let content = raw::read_segment(file_system, entry.file_number, entry.length)?;
         let length = declared_length.or_else(|| find_open_length(&content, entry));
         if length != Some(0) {
             entries.insert(
@@ -52,7 +49,7 @@ pub(crate) fn convert_manifest(
         declared_length =
             Frame::decode_at(&content, 0, entry.marker).map(|frame| frame.synced_length);
     }
-    let seal_segment = |(entry, end_group)| SealedSegment { entry, end_group, is_version3: true };
+    let seal_segment = |(entry, end_group)| SealedSegment { entry, end_group, has_frames: true };
     Ok(Manifest {
         sealed_segments: entries.into_iter().zip(1..).map(seal_segment).collect(),
         started_segment_count: manifest.started_segment_count,
@@ -71,15 +68,14 @@ fn find_open_length(content: &[u8], entry: SegmentEntry) -> Option<u64> {
     (content.len() as u64 == entry.length && !has_durable_gap).then_some(length as u64)
 }
 
-/// Appends the records of a sealed segment to `output`, as protocol frames. Returns whether the
-/// segment is intact.
-pub(crate) fn extract_records(content: &[u8], entry: SegmentEntry, output: &mut Vec<u8>) -> bool {
-    let mut length = 0;
+/// Returns the records of a sealed segment as protocol frames, or `None` if it is damaged.
+pub(super) fn extract_records(content: &[u8], entry: SegmentEntry) -> Option<Vec<u8>> {
+    let (mut records, mut length) = (Vec::new(), 0);
     for frame in iterate_frames(content, entry.marker) {
         length = frame.end_offset;
-        output.extend_from_slice(&frame.records);
+        records.extend_from_slice(&frame.records);
     }
-    length as u64 == entry.length
+    (length as u64 == entry.length).then_some(records)
 }
 
 fn iterate_frames(content: &[u8], marker: u64) -> impl Iterator<Item = Frame<'_>> {
