@@ -1,6 +1,6 @@
 # One thread for a lightly loaded server
 
-Date: 2027-01-08. Area: CPU and network. Status: current.
+Date: 2027-01-08. Area: CPU and network. Status: superseded by [one-load-state](one-load-state.md).
 
 One thread for the workers of a lightly loaded server: 31 to 27 ms, and a third less CPU time.
 

@@ -34,7 +34,6 @@ def sample_metrics(cluster: Cluster, recorder: Recorder) -> Iterator[None]:
                     previous_count = previous_counts.get(name, 0)
                     totals[name] += count - previous_count if count >= previous_count else count
                 totals["samples"] += 1
-                totals["samples with a shared thread"] += "\nstampede_shared_thread 1\n" in text
                 previous_counts = counts
         return totals
 

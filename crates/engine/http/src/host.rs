@@ -61,7 +61,7 @@ impl EventLoopHost {
     }
 
     /// Leaves the loop to its own thread until [`Self::run_tasks`] is called again.
-    pub fn stop_hosting(&mut self) {
+    fn stop_hosting(&mut self) {
         self.registration.take().inspect(|_| self.event_loop.resume_own_thread());
     }
 

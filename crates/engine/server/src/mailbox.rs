@@ -66,12 +66,8 @@ impl<T> Mailbox<T> {
     pub fn prepare_to_sleep(&mut self) -> bool {
         self.signal.is_sleeping.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
-        !self.has_message()
-    }
-
-    pub fn has_message(&mut self) -> bool {
         self.peeked = self.receive();
-        self.peeked.is_some()
+        self.peeked.is_none()
     }
 
     pub fn finish_sleep(&self) {

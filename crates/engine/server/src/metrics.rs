@@ -147,8 +147,6 @@ fn write_server(writer: &mut MetricWriter, state: &ServerState) -> fmt::Result {
     )?;
     writer.write_value("refused_handshakes_total", "Refused connections", refused_count)?;
     let cpu_seconds = read_process_cpu_time().as_secs_f64();
-    let is_shared = u32::from(state.guest_queue.is_open());
-    writer.write_value("shared_thread", "1 while the workers share a thread", is_shared)?;
     writer.write_value("cpu_seconds_total", "CPU time of all threads", cpu_seconds)?;
     writer.write_value("resident_bytes", "Resident memory of the process", resident_bytes)?;
     writer.write_value("memory_limit_bytes", "Memory limit", get_memory_limit(state))?;

@@ -57,8 +57,6 @@ pub struct ServerOptions {
     pub disk_timeout: Duration,
     /// The shortest time between the starts of two turns of a worker.
     pub min_turn_duration: Duration,
-    /// The network delay from which the workers of a lightly loaded server share one thread.
-    pub min_shared_thread_delay: Duration,
     /// The durability, timeouts and budgets of the workers.
     pub settings: Settings,
 }

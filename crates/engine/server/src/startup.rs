@@ -189,7 +189,6 @@ async fn start_threads(
         heartbeat_connections,
         proxy_dials: Default::default(),
         full_queue_count: Default::default(),
-        guest_queue: Default::default(),
         is_out_of_memory: Default::default(),
         is_memory_scarce: Default::default(),
         resources: stampede_worker::Resources { is_address_confirmed: false, ..Default::default() }

@@ -30,7 +30,7 @@ use crate::net::proxy::ProxyDials;
 use crate::net::{Remote, Stream};
 use crate::options::ServerOptions;
 use crate::system::read_raw_monotonic_time;
-use crate::worker::{GuestQueue, Message};
+use crate::worker::Message;
 
 /// What a worker last published about itself. It does so only on request, because that visits every
 /// replica.
@@ -97,7 +97,6 @@ pub(crate) struct ServerState {
     pub clock_origin: Duration,
     /// The number of workers whose queue of forwarded requests is full.
     pub full_queue_count: AtomicUsize,
-    pub guest_queue: GuestQueue,
     /// The number of client connections that this server forwards to a peer.
     pub proxy_count: AtomicUsize,
     pub is_out_of_memory: AtomicBool,

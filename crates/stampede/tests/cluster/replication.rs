@@ -10,7 +10,6 @@ use stampede_protocol::handshake::Durability;
 
 use crate::harness::{
     EXECUTABLE, TEST_TIMEOUT, TestCluster, assert_command_fails, create_increment, read_counter,
-    wait_until,
 };
 use crate::load::CounterLoad;
 
@@ -98,22 +97,6 @@ async fn graceful_stop_of_all_servers_loses_nothing_with_memory_durability() {
         assert!(cluster.shut_down().await.iter().all(|status| status.success()));
         cluster.restart_all_and_wait().await;
     }
-    load.stop_and_audit().await;
-}
-
-#[tokio::test]
-async fn workers_that_share_a_thread_serve_and_each_save_their_rows() {
-    let mut cluster = TestCluster::start_with(|options| {
-        (options.durability, options.worker_count) = (Durability::Memory, 3);
-        options.server_arguments.push("--min-shared-thread-delay-us=0".to_owned());
-    })
-    .await;
-    let load = CounterLoad::start(cluster.connect().await);
-    let is_shared = async || cluster.read_metric(0, "shared_thread").await == 1.0;
-    wait_until("the workers share a thread", is_shared).await;
-    load.wait_for_progress().await;
-    assert!(cluster.shut_down().await.iter().all(|status| status.success()));
-    cluster.restart_all_and_wait().await;
     load.stop_and_audit().await;
 }
 

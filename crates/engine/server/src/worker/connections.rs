@@ -36,8 +36,6 @@ const SLOW_OUTPUT_TIMEOUT: Duration = Duration::from_secs(4);
 const HARD_BUDGET_FACTOR: usize = 4;
 /// How long the input after an invalid frame is discarded, so that no reset overtakes the error.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
-/// A peer whose last input is newer than this has probably sent more.
-const ACTIVE_PEER_TIMEOUT: Duration = Duration::from_millis(3);
 
 /// A connection that has ended.
 pub(super) struct ClosedConnection {
@@ -75,7 +73,6 @@ struct Connection {
     is_congested: bool,
     /// Whether the other end has closed, so that a short read does not imply an empty socket.
     is_read_closed: bool,
-    last_read: Timestamp,
     /// When an invalid frame arrived.
     rejected_at: Option<Timestamp>,
     /// The sent and the buffered input bytes at the last sweep, and when they last changed.
@@ -97,9 +94,6 @@ impl Connection {
         limit: usize,
         now: Timestamp,
     ) -> io::Result<()> {
-        if read_bytes > 0 {
-            self.last_read = now;
-        }
         // A short read empties the socket, which saves a system call.
         let unread_bytes = if read_bytes < limit { 0 } else { self.stream.count_unread_bytes()? };
         self.backlog.record_read(read_bytes, unread_bytes, now);
@@ -150,8 +144,6 @@ pub(super) struct Connections {
     buffers: StreamBuffers,
     /// The readable connections, indexed by [`ReadQueue`]. An entry may name a closed connection.
     queues: [VecDeque<ConnectionId>; 3],
-    /// The peers that have sent input recently.
-    active_peer_ids: Vec<ConnectionId>,
     /// Connections that were closed since the last call of `pop_closed`.
     closed: Vec<ClosedConnection>,
     /// The memory that the buffers of all clients may hold before stalled ones are closed.
@@ -175,7 +167,6 @@ impl Connections {
             last_id: 0,
             buffers: StreamBuffers::default(),
             queues: Default::default(),
-            active_peer_ids: Vec::new(),
             closed: Vec::new(),
             buffer_budget,
             output_share,
@@ -217,7 +208,6 @@ impl Connections {
             is_queued: false,
             is_congested: false,
             is_read_closed: false,
-            last_read: now,
             rejected_at: None,
             progress: ((0, 0), now),
             output_mark: (0, now),
@@ -256,18 +246,6 @@ impl Connections {
             connection.is_queued = true;
             self.queues[connection.queue as usize].push_back(id);
         }
-    }
-
-    /// Queues the peers that have just sent input, without waiting for their next events.
-    pub fn queue_active_peers(&mut self, now: Timestamp) {
-        self.active_peer_ids.retain(|id| {
-            let Some(connection) = self.connections.get_mut(id) else { return false };
-            let is_active = now - connection.last_read < ACTIVE_PEER_TIMEOUT;
-            if is_active && !std::mem::replace(&mut connection.is_queued, true) {
-                self.queues[ReadQueue::Peers as usize].push_back(*id);
-            }
-            is_active
-        });
     }
 
     pub fn count_connections(&self) -> usize {
@@ -329,9 +307,6 @@ impl Connections {
             self.counters.read_count += 1;
             self.counters.received_bytes += read_bytes as u64;
         }
-        if matches!(queue, ReadQueue::Peers) && !self.active_peer_ids.contains(&id) {
-            self.active_peer_ids.push(id);
-        }
         self.apply_result(id, result);
         read_bytes
     }
@@ -354,9 +329,6 @@ impl Connections {
 
     pub fn close(&mut self, id: ConnectionId) {
         if let Some(mut connection) = self.connections.remove(&id) {
-            if matches!(connection.queue, ReadQueue::Peers) {
-                self.active_peer_ids.retain(|&peer_id| peer_id != id);
-            }
             let origin = connection.origin;
             let had_socket = connection.stream.get_socket().is_some();
             self.closed.push(ClosedConnection { id, origin, had_socket });
@@ -475,32 +447,7 @@ fn select_evictions(
 
 #[cfg(test)]
 mod tests {
-    use std::net::{TcpListener, TcpStream};
-
-    use stampede_protocol::id::{Incarnation, ServerId};
-    use stampede_protocol::membership::Member;
-
     use super::*;
-
-    #[test]
-    fn closed_peer_is_no_longer_listed_as_active() {
-        let (poll, listener) =
-            (mio::Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let mut connections = Connections::new(
-            poll.registry().try_clone().unwrap(),
-            usize::MAX,
-            MemoryShare::default(),
-        );
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        socket.set_nonblocking(true).unwrap();
-        let origin = Origin::Peer(Member { server: ServerId(2), incarnation: Incarnation(1) });
-        let (id, now) = (connections.allocate_id(), Timestamp(0));
-        connections.insert(id, Stream::new(socket), origin, ReadQueue::Peers, now);
-        connections.read_next(ReadQueue::Peers, 1024, now, |_, _, input| Ok(input.len()));
-        assert_eq!(connections.active_peer_ids, [id]);
-        connections.close(id);
-        assert!(connections.active_peer_ids.is_empty());
-    }
 
     fn collect_evictions(holders: &[(bool, usize)], budget: usize) -> Vec<ConnectionId> {
         let holders = holders.iter().zip(0..).map(|(&(is_stalled, buffered_bytes), id)| {

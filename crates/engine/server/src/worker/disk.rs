@@ -25,8 +25,6 @@ pub(super) struct WorkerDisk {
     /// This worker's part of the entries that the server holds in memory.
     retained_bytes: u64,
     ring_error: Option<std::io::Error>,
-    /// Whether the next turn starts the sync of this turn's remaining batches, together with its first one.
-    pub is_sync_deferred: bool,
 }
 
 impl WorkerDisk {
@@ -36,7 +34,7 @@ impl WorkerDisk {
             Ok(ring) => (ring, None),
             Err(error) => (None, Some(error)),
         };
-        Self { index, state, ring, ring_error, retained_bytes: 0, is_sync_deferred: false }
+        Self { index, state, ring, ring_error, retained_bytes: 0 }
     }
 
     /// Blocks until the log is open, and keeps the ring if the log can use it.
@@ -62,11 +60,9 @@ impl WorkerDisk {
         self.start_sync();
     }
 
-    /// Syncs the queued batches unless a sync is in progress or deferred. Every turn must end with this call.
+    /// Syncs the queued batches unless a sync is in progress. Every turn must end with this call.
     pub fn start_sync(&mut self) {
-        if let Some(ring) =
-            self.ring.as_mut().filter(|ring| !ring.is_writing() && !self.is_sync_deferred)
-        {
+        if let Some(ring) = self.ring.as_mut().filter(|ring| !ring.is_writing()) {
             ring.start_write(&self.state.disk);
         }
     }

@@ -21,9 +21,6 @@ use crate::state::ServerState;
 
 /// What one read takes from one peer.
 const PEER_READ_BYTES: usize = 1 << 20;
-/// A turn that has run for this long at its second read starts no further sync. The next turn would receive appends
-/// just after that sync has begun, and they would wait for a whole one.
-const MIN_SYNC_DEFERRAL_DELAY: Duration = Duration::from_micros(150);
 /// What one turn reads from one client.
 const CLIENT_READ_BYTES: usize = 64 << 10;
 /// Bounds a turn even if other workers send as fast as this one handles.
@@ -130,12 +127,6 @@ impl WorkerIo {
         }
     }
 
-    fn read_queued_peers(&mut self, core: &mut Worker) {
-        for _ in 0..self.network.connections.get_queue_length(ReadQueue::Peers) {
-            self.read_connection(ReadQueue::Peers, PEER_READ_BYTES, core);
-        }
-    }
-
     /// Reads at most `max_bytes` from the next connection of `queue`. Returns how many it read.
     fn read_connection(&mut self, queue: ReadQueue, max_bytes: usize, core: &mut Worker) -> usize {
         let consume = |origin, delay, input: &[u8]| {
@@ -160,30 +151,12 @@ impl TurnIo for WorkerIo {
         self.network.report_closed(core);
     }
 
-    fn finish_receive_stage(&mut self) {
-        if std::mem::take(&mut self.disk.is_sync_deferred) {
-            self.disk.start_sync();
-        }
-    }
-
     fn receive_from_peers(&mut self, core: &mut Worker) {
-        self.read_queued_peers(core);
+        for _ in 0..self.network.connections.get_queue_length(ReadQueue::Peers) {
+            self.read_connection(ReadQueue::Peers, PEER_READ_BYTES, core);
+        }
         let Network { multiplexers, connections, .. } = &mut self.network;
         multiplexers.receive_frames(connections, &self.state, self.now);
-    }
-
-    fn receive_late_peer_input(&mut self, core: &mut Worker) {
-        // Only the writes to many clients delay the next turn enough to repay this.
-        if !self.network.connections.is_coalescing {
-            return;
-        }
-        let now = self.state.read_clock();
-        self.disk.is_sync_deferred = now - self.now >= MIN_SYNC_DEFERRAL_DELAY;
-        // A peer that is still queued has used up its share of the turn.
-        if self.network.connections.get_queue_length(ReadQueue::Peers) == 0 {
-            self.network.connections.queue_active_peers(now);
-            self.read_queued_peers(core);
-        }
     }
 
     fn count_readable_clients(&self) -> usize {

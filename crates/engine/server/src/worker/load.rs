@@ -63,10 +63,8 @@ impl LoadMeter {
         let elapsed = now - std::mem::replace(&mut self.period_start, now);
         let busy_time = elapsed.saturating_sub(std::mem::take(&mut self.idle_time));
         let cpu_time = read_cpu_time();
-        // The clock goes back if the worker has changed threads.
-        let used_time = cpu_time.checked_sub(std::mem::replace(&mut self.cpu_time, cpu_time));
-        self.previous_used_time = used_time.unwrap_or_default();
-        let waiting_time = busy_time.saturating_sub(used_time.unwrap_or(busy_time));
+        self.previous_used_time = cpu_time - std::mem::replace(&mut self.cpu_time, cpu_time);
+        let waiting_time = busy_time.saturating_sub(self.previous_used_time);
         if !elapsed.is_zero() {
             let weight = 1.0 - (-elapsed.div_duration_f32(SMOOTHING_TIME)).exp();
             self.busy_fraction +=

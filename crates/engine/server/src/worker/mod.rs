@@ -9,8 +9,6 @@ mod link_opening;
 mod links;
 mod load;
 mod network;
-mod shared_thread;
-mod sharing_policy;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -26,9 +24,6 @@ use stampede_worker::{Durability, LocalBatch, NotReady, StatusScan, Worker};
 use tokio::sync::{mpsc, oneshot};
 
 use self::io::WorkerIo;
-pub(crate) use self::shared_thread::GuestQueue;
-use self::shared_thread::{is_sharing_due, share_thread};
-use self::sharing_policy::SharingPolicy;
 use crate::mailbox::{Mailbox, WAKER_TOKEN};
 use crate::net::callback::dial_callback;
 use crate::net::{Remote, Stream};
@@ -83,8 +78,6 @@ pub(crate) struct WorkerLoop {
     /// When the next turn is due if no input arrives.
     deadline: Timestamp,
     last_turn_start: Timestamp,
-    /// The end of the last turn, while the worker shares a thread.
-    shared_turn_end: Option<Timestamp>,
     next_load_period: Timestamp,
     next_sweep: Timestamp,
     /// The status that was requested and is not published yet.
@@ -111,7 +104,6 @@ impl WorkerLoop {
             gateway,
             deadline: now,
             last_turn_start: now,
-            shared_turn_end: None,
             next_load_period: now,
             next_sweep: now,
             status_scan: None,
@@ -121,14 +113,10 @@ impl WorkerLoop {
     /// Runs turns from the opening of the log until [`Message::Exit`], then saves what a restart needs.
     pub fn run(mut self) {
         self.io.disk.wait_for_log();
-        let mut sharing = SharingPolicy::new(self.state.options.min_shared_thread_delay);
         while !self.io.must_exit {
             let now = self.wait_for_input(self.deadline);
             self.deadline = self.run_turn(now);
             self.wait_for_batching(now);
-            if is_sharing_due(&self, &mut sharing) {
-                self = share_thread(self, &mut sharing);
-            }
         }
         // Peers and clients must see the connections close before a long checkpoint, not after it.
         drop(self.io.network);
@@ -149,8 +137,7 @@ impl WorkerLoop {
             && self.io.mailbox.prepare_to_sleep();
         let mut timeout = if may_sleep { deadline - start } else { Duration::ZERO };
         loop {
-            let has_own_thread = self.shared_turn_end.is_none();
-            let remaining = if has_own_thread { self.gateway.run_tasks(timeout) } else { timeout };
+            let remaining = self.gateway.run_tasks(timeout);
             let result = self.poll.poll(&mut self.events, Some(remaining));
             self.io.mailbox.finish_sleep();
             let now = self.state.read_clock();
@@ -210,8 +197,7 @@ impl WorkerLoop {
             self.status_scan.get_or_insert_with(|| self.core.start_status_scan());
         }
         self.advance_status_scan(now);
-        let has_work = self.status_scan.is_some() || self.io.disk.is_sync_deferred;
-        if has_work { now } else { deadline.min(self.next_load_period) }
+        if self.status_scan.is_some() { now } else { deadline.min(self.next_load_period) }
     }
 
     fn finish_load_period(&mut self, now: Timestamp) {

@@ -44,10 +44,6 @@ pub trait TurnIo {
     /// Passes what each peer has sent to [`Worker::handle_frames`].
     fn receive_from_peers(&mut self, worker: &mut Worker);
 
-    /// Like [`Self::receive_from_peers`], for what has arrived during the turn. A driver whose turns take
-    /// no time has none.
-    fn receive_late_peer_input(&mut self, _: &mut Worker) {}
-
     /// Returns the number of client connections that have input.
     fn count_readable_clients(&self) -> usize;
 
@@ -60,9 +56,6 @@ pub trait TurnIo {
 
     /// Passes the `batch` of `worker` to the write-ahead log.
     fn persist_batch(&mut self, worker: &Worker, batch: DiskBatch);
-
-    /// Follows the first stage, whether or not that has persisted a batch.
-    fn finish_receive_stage(&mut self) {}
 
     /// Sends `output`.
     fn transmit_output(&mut self, output: Output<'_>);
@@ -77,15 +70,13 @@ impl Worker {
         self.follow_cuts();
         // The sync of what the followers have accepted overlaps the rest of the turn.
         self.persist_records(io);
-        io.finish_receive_stage();
         self.transmit_local_frames(io);
         self.admit_client_requests(io);
         self.transmit_local_frames(io);
         self.execute_received_frames();
         self.transmit_local_frames(io);
-        // Other workers and peers have run meanwhile, and their output would otherwise wait for a whole turn.
+        // Other workers have run meanwhile, and their output would otherwise wait for a whole turn.
         io.receive_local_input(self);
-        io.receive_late_peer_input(self);
         self.admit_forwarded_requests();
         self.handle_inbox();
         let timer_deadline = self.expire_timers();

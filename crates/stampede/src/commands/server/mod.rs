@@ -111,16 +111,6 @@ pub struct Arguments {
     // Turn it on where CPUs are shared or billed: `journal/decisions/flush-policy.md`.
     #[arg(long, env = "STAMPEDE_MIN_TURN_US", value_name = "US", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=10_000))]
     min_turn_us: u64,
-    /// The queueing delay in the network from which the workers of a lightly loaded server share a thread.
-    // On a faster network it saves CPU time, but a burst waits for one core:
-    // `journal/decisions/shared-thread.md`.
-    #[arg(
-        long,
-        env = "STAMPEDE_MIN_SHARED_THREAD_DELAY_US",
-        value_name = "US",
-        default_value_t = 1000
-    )]
-    min_shared_thread_delay_us: u64,
     /// The round trip between servers from which followers send the responses and votes of a primary.
     // That saves a hop per round. On a faster network it only costs CPU time:
     // `journal/decisions/forwarded-outputs.md`.
@@ -191,7 +181,6 @@ impl Arguments {
             shutdown_timeout: Duration::from_millis(self.shutdown_timeout_ms),
             disk_timeout: Duration::from_millis(self.disk_timeout_ms),
             min_turn_duration: Duration::from_micros(self.min_turn_us),
-            min_shared_thread_delay: Duration::from_micros(self.min_shared_thread_delay_us),
             settings,
         })
     }
