@@ -6,7 +6,6 @@ them depend on timing, so one may pass. The scripts of all other directories mus
 
 import os
 import queue
-import re
 import subprocess
 import sys
 import tempfile
@@ -16,12 +15,10 @@ from pathlib import Path
 import pytest
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
-PATHS = sorted(ROOT_DIRECTORY.glob("reproductions/*/*.py"))
-IMPORTED_MODULES = set(
-    re.findall(r"^from (\w+) import", "".join(path.read_text() for path in PATHS), re.MULTILINE)
-)
 SCRIPTS = [
-    str(path.relative_to(ROOT_DIRECTORY)) for path in PATHS if path.stem not in IMPORTED_MODULES
+    str(path.relative_to(ROOT_DIRECTORY))
+    for path in sorted(ROOT_DIRECTORY.glob("reproductions/*/*.py"))
+    if path.parent.name != "harness"
 ]
 KNOWN_ISSUE_SCRIPTS = [script for script in SCRIPTS if "/known_issues/" in script]
 FIXED_SCRIPTS = [script for script in SCRIPTS if script not in KNOWN_ISSUE_SCRIPTS]
@@ -41,10 +38,11 @@ def run_script(script, cores):
     # A background job inherits an ignored SIGINT, which some scripts send.
     command = ["env", "--default-signal", "taskset", "-c", ",".join(map(str, cores))]
     command += ["timeout", "-sKILL", str(TIMEOUT_S), *ISOLATION_COMMAND]
+    search_path = f"{ROOT_DIRECTORY / 'reproductions'}:{os.environ.get('PYTHONPATH', '')}"
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         return subprocess.run(
             [*command, sys.executable, "-B", ROOT_DIRECTORY / script],
-            env={**os.environ, "STAMPEDE_CHECKOUT": str(ROOT_DIRECTORY), "TMPDIR": directory},
+            env={**os.environ, "PYTHONPATH": search_path, "TMPDIR": directory},
             cwd=directory,
             stdin=subprocess.DEVNULL,
             capture_output=True,

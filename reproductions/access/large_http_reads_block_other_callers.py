@@ -7,32 +7,31 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from access_support import IS_CONTROL, Cluster, run_reproduction
+from harness import IS_CONTROL, run_reproduction
+from harness.credentials import SecureCluster
 
 READ_COUNT, WRITE_COUNT = 800, 24
 
 
 def main():
     principals = {"catalog": 'tables.images = ["read"]', "storefront": 'tables.orders = ["insert"]'}
-    cluster = Cluster(principals).create_cluster()
-    cluster.commit_transaction(
-        "admin", [{"op": "put", "table": "images", "key": "lamp", "row": {"data": "x" * 1_000_000}}]
+    cluster = SecureCluster(
+        principals, partition_count=4, server_arguments=["--memory-limit", "1GiB"]
     )
+    cluster.create_cluster()
+    catalog, storefront = map(cluster.select_principal, principals)
+    cluster.put_row("images", "lamp", {"data": "x" * 1_000_000})
     shoppers = [
         cluster.find_key(partition, "shopper") for partition in range(cluster.partition_count)
     ]
-    connections = [cluster.open_http_connection() for _ in range(READ_COUNT)]
+    connections = [cluster.open_http_connection(1) for _ in range(READ_COUNT)]
     for connection in connections:
         connection.connect()
     request = json.dumps(
         {"operations": 8 * [{"op": "get", "table": "images", "key": "lamp"}], "timeout_ms": 60_000}
     )
-    headers = {
-        "Content-Type": "application/json",
-        "Authorization": "Bearer " + cluster.tokens["catalog"],
-    }
     for connection in connections:
-        connection.request("POST", "/v1/transactions", request, headers)
+        connection.request("POST", "/v1/transactions", request, catalog.get_http_headers())
 
     def insert_order(number):
         time.sleep(0.05 * number)
@@ -44,9 +43,7 @@ def main():
             "sort_key": str(number),
             "row": {},
         }
-        reply = cluster.run_transaction(
-            "storefront", [order], 2 if IS_CONTROL else 1, key_scope=shopper
-        )
+        reply = storefront.run_transaction([order], 2 if IS_CONTROL else 1, key_scope=shopper)
         return time.monotonic() - start, reply.get("error", {}).get("code")
 
     with ThreadPoolExecutor(WRITE_COUNT) as executor:

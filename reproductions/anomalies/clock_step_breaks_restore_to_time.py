@@ -2,11 +2,12 @@
 omits acknowledged commits and exits with 0. With --control no clock changes.
 """
 
+import json
 import subprocess
 import time
 from datetime import UTC, datetime
 
-from cluster_support import (
+from harness import (
     IS_CONTROL,
     Cluster,
     run_program,
@@ -17,6 +18,7 @@ from cluster_support import (
 
 CLOCK_STEP_S = 365 * 86400
 ORDER_COUNT = 20
+SERVER_ARGUMENTS = ["--memory-limit", "1GiB"]
 
 
 def measure_commit_time_lead(cluster):
@@ -26,7 +28,7 @@ def measure_commit_time_lead(cluster):
 
 
 def main():
-    source = Cluster()
+    source = Cluster(server_arguments=SERVER_ARGUMENTS)
     source.set_clock_offset(3, 0)
     source.create_cluster()
     backup_directory = source.directory / "backup"
@@ -53,15 +55,15 @@ def main():
     assert wait_until(lambda: count_stored_orders() == ORDER_COUNT + 1, 30, 0.3), (
         "the backup lacks orders"
     )
-    problem_count = len(source.get_status()["problems"])
+    problem_count = len(json.loads(source.check_command("status", "--json"))["problems"])
     warning_count = sum("clock" in source.read_log(server_id) for server_id in source.server_ids)
-    source.kill_servers()
+    source.stop_servers()
     source.start_servers()
     source.wait_until_ready()
     lead_s = measure_commit_time_lead(source)
-    source.kill_servers()
+    source.stop_servers()
 
-    target = Cluster().create_cluster()
+    target = Cluster(server_arguments=SERVER_ARGUMENTS).create_cluster()
     restore = target.run_command("restore", "--input", backup_directory, "--until", restore_time)
     print(restore.stdout, restore.stderr)
     restored_count = target.check_command("export").count('"orders"')

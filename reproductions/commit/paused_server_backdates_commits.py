@@ -15,7 +15,7 @@ import time
 from datetime import UTC, datetime, timedelta
 
 import stampede
-from recovery_support import (
+from harness import (
     BINARY,
     IS_CONTROL,
     Cluster,

@@ -13,9 +13,9 @@ With --control, server 3 is killed after the unfence of step 1.
 import sys
 import time
 
-from standby_support import IS_CONTROL, Cluster, run_reproduction
+from harness import IS_CONTROL, Cluster, run_reproduction
 
-ARGUMENTS = ["--disk-limit", "200MiB", "--repair-delay-ms", 600_000]
+ARGUMENTS = ["--memory-limit", "1GiB", "--disk-limit", "200MiB", "--repair-delay-ms", 600_000]
 ROWS = [{"table": "orders", "key": f"key-{index}"} for index in range(40)]
 
 

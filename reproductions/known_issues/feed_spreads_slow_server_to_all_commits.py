@@ -15,29 +15,30 @@ import threading
 import time
 
 import stampede
-from link_support import list_members
-from routed_cluster import run_reproduction
+from harness import IS_CONTROL, run_reproduction
+from harness.network import RoutedCluster
 
 DELAY_MS, DURATION_S, CHECKOUT_CLIENT_COUNT = int(os.environ.get("DELAY_MS", 40)), 8, 32
 
 
-def run_test(cluster, is_control):
-    cluster.run_command("balance", "pause").check_returncode()
-    partitions = cluster.get_partitions()
-    slow_node = list_members(partitions[0])[0]
-    healthy = next(item for item in partitions[1:] if slow_node not in list_members(item))
+def main():
+    cluster = RoutedCluster(5, 10).create_cluster()
+    cluster.check_command("balance", "pause")
+    partitions = cluster.list_partitions()
+    slow_node = partitions[0]["primary"]
+    healthy = next(item for item in partitions[1:] if slow_node not in item["replicas"])
     slow_key, healthy_key = cluster.find_key(partitions[0]["id"]), cluster.find_key(healthy["id"])
-    if not is_control:
-        cluster.run_command("feed", "create", "orders", "--table", "orders").check_returncode()
+    if not IS_CONTROL:
+        cluster.check_command("feed", "create", "orders", "--table", "orders")
     for step in range(1, 11):
-        for node in cluster.servers:
+        for node in cluster.server_ids:
             cluster.set_delay(slow_node, node, DELAY_MS * step / 10)
             cluster.set_delay(node, slow_node, DELAY_MS * step / 10)
         time.sleep(0.1)
     deadline, latencies = time.monotonic() + DURATION_S, []
 
     def run_checkouts():
-        with stampede.Client(cluster.addresses) as client:
+        with stampede.Client(cluster.get_seeds()) as client:
             while time.monotonic() < deadline:
                 checkout = stampede.Transaction().put("orders", slow_key, os.urandom(8), row={})
                 checkout.update("stock", healthy_key, add={"available": -1})
@@ -48,18 +49,18 @@ def run_test(cluster, is_control):
     for thread in threads:
         thread.start()
         time.sleep(0.03)
-    with stampede.Client(cluster.addresses) as client:
+    with stampede.Client(cluster.get_seeds()) as client:
         while (start_time := time.monotonic()) < deadline:
             client.execute(stampede.Transaction().put("carts", healthy_key, row={}))
             latencies.append((time.monotonic() - start_time) * 1000)
     for thread in threads:
         thread.join()
     mean_ms = statistics.mean(latencies)
-    primary_node = list_members(cluster.get_partitions()[0])[0]
+    primary_node = cluster.list_partitions()[0]["primary"]
     return mean_ms > DELAY_MS / 2, (
         f"{len(latencies)} commits beside the slow server, {mean_ms=:.1f}, max_ms={max(latencies):.0f}; "
         f"{slow_node=}, {primary_node=}"
     )
 
 
-run_reproduction(run_test, 5, 10)
+run_reproduction(main)

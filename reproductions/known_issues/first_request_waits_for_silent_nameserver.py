@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 import stampede
-from recovery_support import IS_CONTROL, Cluster, run_reproduction
+from harness import IS_CONTROL, Cluster, run_reproduction
 
 HOST_NAME, NAMESERVER_IP = "stampede.test.", "127.77.0.1"
 

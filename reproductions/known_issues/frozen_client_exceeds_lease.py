@@ -13,7 +13,7 @@ import sys
 import time
 
 import stampede
-from recovery_support import IS_CONTROL, Cluster, run_reproduction, spawn_process
+from harness import IS_CONTROL, Cluster, run_reproduction, spawn_process
 
 
 async def run_transfers(addresses, keys, task_count, latencies_ms):

@@ -5,7 +5,7 @@ With --control the import has --keep-keys. c14ded4 passes without it.
 
 import time
 
-from recovery_support import IS_CONTROL, Cluster, run_reproduction
+from harness import IS_CONTROL, Cluster, run_reproduction
 
 PARTITION_COUNT = 16
 

@@ -11,7 +11,7 @@ import subprocess
 import time
 
 import stampede
-from recovery_support import IS_CONTROL, MIB, Cluster, run_reproduction, wait_until
+from harness import IS_CONTROL, MIB, Cluster, run_reproduction, wait_until
 
 ROW_COUNT = 1 if IS_CONTROL else int(os.environ.get("ROW_COUNT", 14))
 WRITER_COUNT = int(os.environ.get("WRITER_COUNT", 200))

@@ -14,9 +14,9 @@ import shutil
 import subprocess
 import time
 
-from standby_support import IS_CONTROL, Cluster, read_output, run_reproduction, wait_until
+from harness import IS_CONTROL, Cluster, run_reproduction, wait_until
 
-ARGUMENTS = ["--disk-limit", "200MiB", "--repair-delay-ms", 600_000]
+ARGUMENTS = ["--memory-limit", "1GiB", "--disk-limit", "200MiB", "--repair-delay-ms", 600_000]
 
 
 def copy_directory(source, destination):
@@ -59,7 +59,7 @@ def main():
         copy_disks(cluster, "rival", "server", [follower_id])
     cluster.start_servers(follower_id)
     is_ready = wait_until(lambda: cluster.check_probe(follower_id), 20)
-    log_text = read_output(cluster.processes[follower_id])
+    log_text = cluster.read_log(follower_id)
     stop_count = log_text.count("stopping the partition")
     return not is_ready and stop_count < 2, (
         f"server {follower_id} became ready within 20 s: {is_ready}; it stopped {stop_count} of 2 "

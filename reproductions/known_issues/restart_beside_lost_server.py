@@ -5,7 +5,7 @@ With --control no server is down.
 
 import signal
 
-from recovery_support import IS_CONTROL, Cluster, run_reproduction, wait_until
+from harness import IS_CONTROL, Cluster, run_reproduction, wait_until
 
 TIMEOUT_S = 15
 

@@ -8,7 +8,7 @@ import os
 import struct
 import time
 
-from recovery_support import IS_CONTROL, MIB, Cluster, run_reproduction, wait_until
+from harness import IS_CONTROL, MIB, Cluster, run_reproduction, wait_until
 
 BLOCK_BYTES = 4096
 ROW_BYTES = 400_000

@@ -7,7 +7,7 @@ import json
 import signal
 import time
 
-from recovery_support import IS_CONTROL, Cluster, run_reproduction
+from harness import IS_CONTROL, Cluster, run_reproduction
 
 
 def fetch_location(cluster, key):

@@ -1,25 +1,56 @@
 """One of five servers can send only 1 Mbit/s. A client's writes to partitions without a copy there pause. --control: no limit."""
 
+import asyncio
+import itertools
 import os
+import threading
 import time
 
 import stampede
-
-os.environ.setdefault("MTU", "1500")
-from link_support import Load, limit_outbound_rate, list_members
-from routed_cluster import run_reproduction
+from harness import IS_CONTROL, run_reproduction
+from harness.network import RoutedCluster
 
 
-def run_test(cluster, is_control):
-    partitions = cluster.get_partitions()
-    slow_node = list_members(partitions[0])[0]
+class Load:
+    """One client, which puts a row of row_bytes under each of keys every interval_s."""
+
+    def __init__(self, cluster, keys, row_bytes=10, interval_s=0.1):
+        self.commit_times, self.failure_counts = {key: [] for key in keys}, dict.fromkeys(keys, 0)
+
+        async def write_row(client, key):
+            transaction = stampede.Transaction()
+            transaction.put("rows", key, os.urandom(8), row={"value": os.urandom(row_bytes)})
+            try:
+                await client.execute(transaction)
+                self.commit_times[key].append(time.monotonic())
+            except stampede.StampedeError:
+                self.failure_counts[key] += 1
+
+        async def write_rows():
+            async with stampede.AsyncClient(cluster.get_seeds()) as client:
+                tasks = []
+                while True:
+                    tasks += [asyncio.create_task(write_row(client, key)) for key in keys]
+                    await asyncio.sleep(interval_s)
+
+        threading.Thread(target=lambda: asyncio.run(write_rows()), daemon=True).start()
+
+    def list_gaps(self, key, start, end):
+        times = [start, *(moment for moment in self.commit_times[key] if start < moment < end), end]
+        return [later - earlier for earlier, later in itertools.pairwise(times)]
+
+
+def main():
+    cluster = RoutedCluster(5, 10, int(os.environ.get("MTU", 1500))).create_cluster()
+    partitions = cluster.list_partitions()
+    slow_node = partitions[0]["primary"]
     keys = [cluster.find_key(partition["id"]) for partition in partitions]
     other_keys = [
-        key for key, partition in zip(keys, partitions) if slow_node not in list_members(partition)
+        key for key, partition in zip(keys, partitions) if slow_node not in partition["replicas"]
     ]
     if os.environ.get("PAUSES_BALANCER", "1") == "1":
-        cluster.run_command("balance", "pause").check_returncode()
-    with stampede.Client(cluster.addresses) as client:
+        cluster.check_command("balance", "pause")
+    with stampede.Client(cluster.get_seeds()) as client:
         for key in keys * 4 * int(os.environ.get("PARTITION_MB", 2)):
             transaction = stampede.Transaction()
             for _ in range(250):
@@ -30,11 +61,11 @@ def run_test(cluster, is_control):
     start = time.monotonic()
     if delay_ms := int(os.environ.get("DELAY_MS", 0)):
         for step in range(1, 21):
-            for node in range(cluster.node_count):
+            for node in cluster.nodes:
                 cluster.set_delay(slow_node, node, delay_ms * step / 20)
             time.sleep(0.1)
-    elif not is_control:
-        limit_outbound_rate(cluster, slow_node, 1000, int(os.environ.get("QUEUE_MS", 1500)))
+    elif not IS_CONTROL:
+        cluster.limit_outbound_rate(slow_node, 1000, int(os.environ.get("QUEUE_MS", 1500)))
     time.sleep(40)
     end = time.monotonic()
     shared_gap_s, separate_gap_s = (
@@ -47,4 +78,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test, 5, 10)
+run_reproduction(main)

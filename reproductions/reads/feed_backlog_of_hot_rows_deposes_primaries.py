@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import stampede
-from recovery_support import IS_CONTROL, Cluster, run_reproduction, spawn_process
+from harness import IS_CONTROL, Cluster, run_reproduction, spawn_process
 
 ROW_COUNT, TRANSACTION_COUNT, READ_DURATION_S, MIN_STALL_S = 50, 120_000, 40, 0.5
 

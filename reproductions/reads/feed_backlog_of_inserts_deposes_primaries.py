@@ -11,7 +11,7 @@ import threading
 import time
 
 import stampede
-from recovery_support import IS_CONTROL, Cluster, run_reproduction, spawn_process
+from harness import IS_CONTROL, Cluster, run_reproduction, spawn_process
 
 ROW_COUNT, TRANSACTION_COUNT, READ_DURATION_S, MIN_STALL_S = 2000, 2200, 40, 0.5
 

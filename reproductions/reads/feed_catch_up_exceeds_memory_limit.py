@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import stampede
-from recovery_support import IS_CONTROL, Cluster, run_reproduction, spawn_process
+from harness import IS_CONTROL, Cluster, run_reproduction, spawn_process
 
 LIMIT_MIB, ALLOWANCE_MIB, FILL_FRACTION = 1024, 512, 0.93
 SORT_KEYS = [f"{index:04}" for index in range(2000)]

@@ -8,7 +8,7 @@ import subprocess
 import time
 from datetime import UTC, datetime
 
-from recovery_support import (
+from harness import (
     BINARY,
     IS_CONTROL,
     Cluster,

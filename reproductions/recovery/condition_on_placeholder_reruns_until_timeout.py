@@ -8,15 +8,15 @@
 `execute` fails with `invalid_request`, and `transact` must report the same. With --control, step 2 is left out.
 """
 
-import recovery_support as support
 import stampede
+from harness import IS_CONTROL, Cluster, run_reproduction
 
 CONDITIONS = [{"field": "available", "gte": 1}, {"field": "checked_at", "gt": 0}]
 
 
 def add_writes(transaction):
     transaction.update("stock", "lamp", "east", set={"checked_at": stampede.COMMIT_TIME})
-    if not support.IS_CONTROL:
+    if not IS_CONTROL:
         transaction.update("stock", "lamp", "totals", add={"sold": 1})
     transaction.update(
         "stock",
@@ -37,7 +37,7 @@ def get_outcome(call):
 
 
 def main():
-    cluster = support.Cluster(server_arguments=["--disk-limit", "400MiB"]).create_cluster()
+    cluster = Cluster(server_arguments=["--disk-limit", "400MiB"]).create_cluster()
     client = stampede.Client(cluster.get_seeds())
     setup = stampede.Transaction().put("stock", "lamp", "east", row={"available": 0})
     client.execute(setup.put("stock", "lamp", "north", row={"available": 5, "checked_at": 1}))
@@ -48,4 +48,4 @@ def main():
     return code != expected_code, f"execute got {expected_code}, and transact got {message}"
 
 
-support.run_reproduction(main)
+run_reproduction(main)

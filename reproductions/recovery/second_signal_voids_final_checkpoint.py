@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 import stampede
-from recovery_support import IS_CONTROL, Cluster, run_reproduction, wait_until
+from harness import IS_CONTROL, Cluster, run_reproduction, wait_until
 
 PARTITION_COUNT, TASK_COUNT, DURATION_S = 32, 200, 42
 MIN_DELAY_S, MAX_DELAY_S = 0.05, 0.11

@@ -15,20 +15,19 @@ import subprocess
 import threading
 import time
 
-from standby_support import (
+from harness import (
     BINARY,
-    CLUSTER_NAME,
     Cluster,
     create_directory,
-    read_output,
     run_reproduction,
     spawn_process,
     wait_until,
 )
 
+CLUSTER_NAME = "5e1f09c3"
 OLD_BINARY = os.environ["STAMPEDE_82086D5"]
 WRITER_COUNT, ITEM_COUNT, INITIAL_STOCK = 8, 4, 10**6
-SERVER_ARGUMENTS = ["--shutdown-delay-ms", 0]
+SERVER_ARGUMENTS = ["--memory-limit", "1GiB", "--shutdown-delay-ms", 0]
 
 
 def create_checkout(order_id):
@@ -116,7 +115,7 @@ class Consumer:
 
     def read_page(self, cluster):
         """Returns whether the page was empty."""
-        page = cluster.post_json("/v1/feeds/read", {"feed": "orders", **self.cursor})
+        page = cluster.fetch_json("/v1/feeds/read", {"feed": "orders", **self.cursor})
         if "error" in page:
             assert page["error"]["code"] in ("unavailable", "timeout", "overloaded"), page
             return False
@@ -199,15 +198,17 @@ def main():
             ]
         )
     source.check_command("feed", "create", "orders", "--table", "orders")
-    location = create_directory() / "backup"
+    location, log_path = create_directory() / "backup", create_directory() / "copies.log"
 
     def start_copies(binary):
         return [
             spawn_process(
-                source.build_command("backup", "--follow", "--output", location, binary=binary)
+                source.build_command("backup", "--follow", "--output", location, binary=binary),
+                log_path,
             ),
             spawn_process(
-                standby.build_command("standby", "--source", source.get_seeds(), binary=binary)
+                standby.build_command("standby", "--source", source.get_seeds(), binary=binary),
+                log_path,
             ),
         ]
 
@@ -225,10 +226,8 @@ def main():
         for server_id in cluster.server_ids:
             cluster.stop_servers(server_id, signal_number=signal_number)
             cluster.start_servers(server_id)
-            cluster.wait_until_ready()
-            assert len(cluster.list_running_servers()) == 3, read_output(
-                cluster.processes[server_id]
-            )[-800:]
+            cluster.wait_until_ready(60)
+            assert len(cluster.list_running_servers()) == 3, cluster.read_log(server_id)[-800:]
             load.wait_for_commits()
             consumer.read_page(source)
         record_failure()
@@ -241,7 +240,7 @@ def main():
         for cluster in standby, source:
             replace_program(cluster, binary, signal_number)
     for process in copies:
-        assert process.poll() is None, read_output(process)[-800:]
+        assert process.poll() is None, log_path.read_text()[-800:]
         process.terminate()
         process.wait(60)
     copies = start_copies(BINARY)
@@ -263,7 +262,7 @@ def main():
     source.put_row("markers", "last", {})
     export_command = [BINARY, "export", "--input", location, "--table", "markers", "--output", "-"]
     assert wait_until(lambda: subprocess.run(export_command, capture_output=True).stdout, 60), (
-        read_output(copies[0])[-800:]
+        log_path.read_text()[-800:]
     )
     standby.check_command("standby", "switchover", "--source", source.get_seeds())
     source.destroy_cluster()
@@ -273,11 +272,11 @@ def main():
     problems += [f"the feed has {len(consumer.orders)} orders"] * (
         sorted(consumer.orders) != sorted(load.orders)
     )
-    restored = Cluster(binary=OLD_BINARY).create_cluster()
+    restored = Cluster(binary=OLD_BINARY, server_arguments=SERVER_ARGUMENTS).create_cluster()
     refusal = restored.run_command("restore", "--input", location, binary=BINARY).stderr
     problems += [f"0.3.0 got the backup: {refusal}"] * ("needs cluster version" not in refusal)
     restored.destroy_cluster()
-    restored = Cluster().create_cluster()
+    restored = Cluster(server_arguments=SERVER_ARGUMENTS).create_cluster()
     restored.check_command("restore", "--input", location)
     problems += audit_rows(restored, "restore", load.orders)
     problems += audit_failures(restored, "restore", failures)

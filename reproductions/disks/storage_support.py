@@ -1,1 +1,0 @@
-../storage/storage_support.py

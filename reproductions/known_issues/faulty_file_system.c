@@ -1,1 +1,0 @@
-../storage/faulty_file_system.c

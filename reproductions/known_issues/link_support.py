@@ -1,1 +1,0 @@
-../network/link_support.py

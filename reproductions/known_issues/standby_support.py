@@ -1,1 +1,0 @@
-../standby/standby_support.py
