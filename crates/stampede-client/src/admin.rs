@@ -15,10 +15,13 @@ use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::control::ServerReport;
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, ClusterId, PartitionId, ServerId};
 use stampede_protocol::limits::DEFAULT_PARTITION_COUNT;
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::routing::ClusterInfo;
+use stampede_protocol::standby::{PassiveRole, RoleReport, StandbyRequest};
+use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -239,7 +242,29 @@ impl Client {
             _ => self.collect_snapshot().await?,
         };
         let name = self.get_known_cluster_id().await.ok().map(ClusterId::get_name);
-        Ok(ClusterStatus { name, ..snapshot.into_status() })
+        let mut status = ClusterStatus { name, ..snapshot.into_status() };
+        if status.passive_role == Some(PassiveRole::Standby)
+            && let Some(report) = self.fetch_role_report(&status).await
+        {
+            status.record_standby_lag(&report);
+        }
+        Ok(status)
+    }
+
+    /// Inspects one available partition. Release 0.3.0 refuses that.
+    async fn fetch_role_report(&self, status: &ClusterStatus) -> Option<RoleReport> {
+        let partition = status.partitions.iter().min_by_key(|partition| partition.state)?.id;
+        let mut request = Vec::new();
+        encode(&mut request, &StandbyRequest::InspectForStatus);
+        let body = RequestBody::Transaction(TransactionRequest::Standby(&request));
+        let response =
+            self.call_with(Target::Primary(partition), &body, Some(SERVER_TIMEOUT)).await.ok()?;
+        match response.decode() {
+            ResponseBody::Transaction(TransactionResponse::Committed { results }) => {
+                decode(results).ok()
+            }
+            _ => None,
+        }
     }
 
     /// Makes `target` the primary of `partition`, by a handover if it holds a copy and else by a

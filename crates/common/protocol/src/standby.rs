@@ -67,6 +67,8 @@ pub enum StandbyRequest<'a> {
     },
     /// Clears [`Promotion::is_lossless`], suspends the feeds, and records that the source may still commit.
     RecordLoss,
+    /// [`Self::Inspect`] for the capability `status`. Commands rely on that one to need `admin`.
+    InspectForStatus,
 }
 
 /// See [`StandbyRequest::Fragment`].

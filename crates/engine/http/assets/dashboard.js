@@ -16,6 +16,7 @@ const STALE_DELAY_MS = 1000;
 const NO_PLANNER_STALE_DELAY_MS = 4000;
 const PROBE_INTERVAL_MS = 500;
 const MAX_MIGRATION_COUNT = 10;
+const MAX_LINKED_SERVER_COUNT = 5;
 /** Above this number, a server's tile shows only its id. */
 const MAX_DETAILED_SERVER_COUNT = 24;
 /** The page counts as suspended if its timers have not run for this long. */
@@ -47,7 +48,7 @@ const countState = (items, state) => items.filter((item) => item.state === state
 function clearPage() {
   updateChildren(document.querySelector("main"), ...emptyMain.cloneNode(true).childNodes);
   drawHeatMap(getElement("partition-map"), []);
-  ["role", "balancing"].forEach((id) => (getElement(id).hidden = true));
+  ["role", "balancing", "other-servers"].forEach((id) => (getElement(id).hidden = true));
   [knownRowCounts, lastTimesByKind].forEach((map) => map.clear());
   Object.keys(samples).forEach((name) => (samples[name] = []));
   [latestStatus, probeMedianMs] = [null, NaN];
@@ -101,16 +102,19 @@ function renderHealth(severity, text) {
   Object.assign(getElement("health"), { className: `badge ${severity}`, textContent: text });
 }
 
-function renderProblems({ problems: allProblems, passive_role }) {
+function renderProblems({ problems: allProblems, passive_role, standby_lag_seconds, servers }) {
   // A passive cluster answers every transaction with `unavailable`. An unavailable partition is a separate problem.
   const problems = allProblems.filter(({ summary }) => !(passive_role && summary.endsWith("fail with unavailable")));
   getElement("role").hidden = !passive_role;
-  updateChildren(getElement("role"), ROLE_DESCRIPTIONS[passive_role] ?? "");
+  const lag = standby_lag_seconds === null ? "" : ` · lag ${formatDuration(1000 * standby_lag_seconds)}`;
+  updateChildren(getElement("role"), passive_role ? ROLE_DESCRIPTIONS[passive_role] + lag : "");
   const createItem = ({ severity, summary, advice }) =>
     createElement("li", { className: severity }, createElement("strong", {}, summary), createElement("span", {}, advice));
   updateChildren(getElement("problems"), ...problems.map(createItem));
   getElement("problems").hidden = problems.length === 0;
+  const downCount = countState(servers, "down");
   if (problems.length > 0) renderHealth(problems[0].severity, problems[0].summary);
+  else if (downCount > 0) renderHealth("warning", `${formatCount(downCount, "server")} down; all partitions have three copies`);
   else renderHealth(passive_role ? "" : "healthy", passive_role ? "no faults" : "healthy");
 }
 
@@ -129,8 +133,7 @@ function selectHeadlineKind(latencies) {
   return HEADLINE_KINDS.find((kind) => lastTimesByKind.get(kind) >= Date.now() - HISTORY_MS);
 }
 
-function renderSummary({ servers, partitions, transactions }) {
-  const throughput = sumField(servers, "committed_per_s");
+function renderSummary({ servers, partitions, transactions, committed_per_s: throughput }) {
   const [slowest] = transactions.latencies.toSorted((first, second) => second.p50_ms - first.p50_ms);
   const headlineKind = selectHeadlineKind(transactions.latencies);
   const headline = transactions.latencies.find(({ kind }) => kind === headlineKind);
@@ -157,10 +160,10 @@ function renderSummary({ servers, partitions, transactions }) {
 function describeServer(server) {
   const load = server.is_out_of_memory ? "full" : `${Math.round(100 * server.busy_fraction)}% busy`;
   return [
-    ["span", `Server ${server.id} · ${server.zone}${server.is_demoted ? " · demoted as slow" : ""}`],
+    ["span", `Server ${server.id} · ${server.zone}`],
     ["strong", server.state === "up" ? load : server.state],
     ["small", `${formatCompact(server.committed_per_s)} tx/s · ${formatBytes(server.resident_bytes)}`],
-    ["small", `primary of ${server.primary_count} / ${server.replica_count}`],
+    ["small", server.is_demoted ? "demoted as slow" : `primary of ${server.primary_count} / ${server.replica_count}`],
   ];
 }
 
@@ -168,6 +171,7 @@ function createServerTile(server, isDense) {
   const children = isDense ? [server.id] : describeServer(server).map(([tag, text]) => createElement(tag, {}, text));
   // `updateChildren` reuses a tile for another server, and copies only its attributes.
   const tile = createElement("button", { className: `server ${server.state}`, value: server.id }, ...children);
+  tile.classList.toggle("demoted", server.is_demoted);
   tile.classList.toggle("bright", server.busy_fraction > 0.55);
   tile.style.background = getHeatColor(server.busy_fraction);
   return tile;
@@ -219,6 +223,8 @@ function createMigrationRow({ partition, from, to, reason, phase, copied_bytes, 
 }
 
 function renderStatus(status) {
+  // Only an available partition reports the role, and only such a one can change it.
+  if (countState(status.partitions, "unavailable") === status.partitions.length) status.passive_role ??= latestStatus?.passive_role ?? null;
   renderProblems(status);
   renderSummary(status);
   renderServers(status);
@@ -233,7 +239,16 @@ function renderStatus(status) {
   updateSelection({});
 }
 
+/** Links to the dashboards of the other servers that ran at the last status. */
+function renderOtherServers() {
+  const servers = (latestStatus?.servers ?? []).filter(({ state, http_address }) => state !== "down" && http_address !== location.host);
+  const createLink = ({ http_address }) => createElement("a", { href: `${location.protocol}//${http_address}/` }, http_address);
+  updateChildren(getElement("other-servers"), "Other servers: ", ...servers.slice(0, MAX_LINKED_SERVER_COUNT).map(createLink));
+  getElement("other-servers").hidden = servers.length === 0;
+}
+
 function markStale(severity, text) {
+  renderOtherServers();
   document.querySelector("main").classList.add("stale");
   // A sample without values interrupts the lines.
   Object.keys(samples).forEach((name) => addSample(name, []));
@@ -257,16 +272,18 @@ async function probeServer() {
 async function refreshStatus() {
   const staleDelayMs = latestStatus?.planner === null ? NO_PLANNER_STALE_DELAY_MS : STALE_DELAY_MS;
   const staleTimer = setTimeout(markOutdated, staleDelayMs);
+  const token = sessionStorage.getItem("token");
+  getElement("sign-out").hidden = !token;
   try {
-    const token = sessionStorage.getItem("token");
     const status = await (await fetchWithToken("v1/cluster")).json();
     if (token === sessionStorage.getItem("token")) renderStatus(status);
     document.querySelector("main").classList.remove("stale");
-    getElement("error").hidden = true;
+    ["error", "other-servers"].forEach((id) => (getElement(id).hidden = true));
   } catch (error) {
-    if (ACCESS_ERROR_STATUSES.includes(error.status)) clearPage();
-    Object.assign(getElement("error"), { hidden: false, textContent: `The status cannot be read: ${error.message}` });
-    markStale("critical", "disconnected");
+    const needsToken = ACCESS_ERROR_STATUSES.includes(error.status);
+    if (needsToken) clearPage();
+    Object.assign(getElement("error"), { hidden: needsToken && !token, textContent: `The status cannot be read: ${error.message}` });
+    markStale(needsToken ? "" : "critical", needsToken ? "sign in to see the cluster" : "disconnected");
   }
   clearTimeout(staleTimer);
   renderCharts();
@@ -296,6 +313,11 @@ getElement("login").addEventListener("submit", (event) => {
   sessionStorage.setItem("token", getElement("token").value.trim());
   event.target.reset();
   clearPage();
+});
+getElement("sign-out").addEventListener("click", (event) => {
+  event.preventDefault();
+  sessionStorage.removeItem("token");
+  location.reload();
 });
 getElement("servers").addEventListener("click", (event) => {
   const tile = event.target.closest("button");

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use stampede_protocol::admin::snapshot::{
     AWAITED_RESTORE_MOVE_ID, BLOCKED_REPAIR_MOVE_ID, ClusterSnapshot, PartitionSnapshot,
-    ServerSnapshot,
+    ServerSnapshot, find_passive_role,
 };
 use stampede_protocol::control::PartitionReport;
 use stampede_protocol::id::ServerId;
@@ -81,7 +81,12 @@ fn add_blocked_repairs(cluster: &Cluster, snapshots: &mut [PartitionSnapshot]) {
         if let Some(cause) = members.describe_blocked_repair(lost)
             && !matches!(report.failure, Some((AWAITED_RESTORE_MOVE_ID, _)))
         {
-            report.failure = Some((BLOCKED_REPAIR_MOVE_ID, cause.to_owned()));
+            let role_id = report
+                .failure
+                .take()
+                .map(|(id, _)| id)
+                .filter(|&id| find_passive_role(id).is_some());
+            report.failure = Some((role_id.unwrap_or(BLOCKED_REPAIR_MOVE_ID), cause.to_owned()));
         }
     }
 }

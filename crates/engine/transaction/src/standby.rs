@@ -113,6 +113,7 @@ pub(crate) fn handle_request(
 ) -> Result<(), Error> {
     match decode_standby_request(bytes)? {
         StandbyRequest::Fragment(fragment) => fragments::handle_fragment(context, caller, fragment),
+        StandbyRequest::InspectForStatus => run_request(context, caller, StandbyRequest::Inspect),
         request => {
             if matches!(request, StandbyRequest::Claim(_) | StandbyRequest::Freeze) {
                 context.service.partial_request = None;

@@ -85,8 +85,9 @@ fn format_summary(status: &ClusterStatus, addresses: Vec<String>) -> String {
         Some(PassiveRole::Fenced) => "\nrole: fenced for a switchover; it refuses transactions",
         None => "",
     };
+    let lag = status.standby_lag_seconds.map_or(String::new(), |lag| format!("\nlag: {lag:.1} s"));
     format!(
-        "cluster: {}{role}\npartitions: {} healthy, {} degraded, {} unavailable\nplanner: {planner}",
+        "cluster: {}{role}{lag}\npartitions: {} healthy, {} degraded, {} unavailable\nplanner: {planner}",
         ConnectionString { cluster_name: status.name, addresses, proxy_socket: None },
         count(PartitionState::Healthy),
         count(PartitionState::Degraded),

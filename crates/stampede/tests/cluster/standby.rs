@@ -49,7 +49,7 @@ async fn standby_is_promoted_without_its_source_and_then_switches_over_to_anothe
     let swapped = ["standby", "--source", &second_addresses, "--cluster", &first_addresses];
     assert_command_fails(&swapped, "cannot become a standby").await;
     wait_until("the servers report the role and the lag", async || {
-        run_on_cluster(&second, &["status"]).await.contains("role: standby")
+        run_on_cluster(&second, &["status"]).await.contains("standby status`\nlag: ")
             && second.read_metric(0, "standby_partitions").await > 0.0
             && (0.001..30.0).contains(&second.read_metric(0, "standby_lag_seconds").await)
     })

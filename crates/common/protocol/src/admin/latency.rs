@@ -20,7 +20,7 @@ pub enum TransactionKind {
     Read,
     /// Any other transaction in one partition.
     Write,
-    /// A transaction in several partitions.
+    /// A transaction in several partitions, without that of its idempotency key.
     MultiPartition,
     /// The wait of an interactive transaction for its turn on all of its contended rows.
     Schedule,

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::LoadProgress;
 use super::latency::Stage;
@@ -12,12 +13,15 @@ use super::status::{ClusterStatus, PartitionState, Problem, ServerState, ServerS
 use crate::control::ServerDiagnostics;
 use crate::error::ErrorCode;
 use crate::id::ServerId;
+use crate::standby::{Role, RoleReport, StandbyPhase};
 use crate::wall_clock::ClockErrors;
 
 /// A kind of transaction is slow if its 99th percentile reaches this, and critically so if its median does.
 const SLOW_LATENCY_MS: f64 = 100.0;
 /// Failures are a problem from this share of the commits on.
 const MAX_FAILURE_SHARE: f32 = 0.01;
+/// A standby is behind above this lag, as in the example alert rules.
+const MAX_STANDBY_LAG_SECONDS: f64 = 10.0;
 const MAX_LISTED_SERVER_COUNT: usize = 8;
 
 pub(super) fn find_problems(
@@ -39,6 +43,29 @@ pub(super) fn find_problems(
     problems.splice(..0, check_loading(loading_servers));
     problems.sort_by_key(|problem| Reverse(problem.severity));
     problems
+}
+
+impl ClusterStatus {
+    /// Adds the lag of a standby from the `report` of any of its partitions, and its problem if it is behind.
+    pub fn record_standby_lag(&mut self, report: &RoleReport) {
+        let Role::Standby(standby) = &report.role else { return };
+        if standby.phase != StandbyPhase::Following {
+            return;
+        }
+        self.standby_lag_seconds = standby.applied_cut.map(|cut| {
+            // Commit times may be ahead.
+            Duration::from_nanos(report.clock.0.saturating_sub(cut.0))
+                .max(report.min_cut_age)
+                .as_secs_f64()
+        });
+        let summary = match self.standby_lag_seconds {
+            Some(lag_seconds) if lag_seconds <= MAX_STANDBY_LAG_SECONDS => return,
+            Some(lag_seconds) => format!("the standby is {lag_seconds:.0} s behind its source"),
+            None => "the standby has no complete copy of its source".to_owned(),
+        };
+        let advice = "Check that `stampede standby` is running, and read its log.".to_owned();
+        self.problems.push(Problem { severity: Severity::Warning, summary, advice });
+    }
 }
 
 /// Names the partitions in `state`, unless there are none.
@@ -299,8 +326,7 @@ fn check_in_doubt_rows(status: &ClusterStatus) -> Option<Problem> {
 }
 
 fn check_failures(status: &ClusterStatus) -> impl Iterator<Item = Problem> {
-    let commit_rate: u64 = status.servers.iter().map(|server| server.committed_per_s).sum();
-    let min_rate = (MAX_FAILURE_SHARE * commit_rate as f32).max(1.0);
+    let min_rate = (MAX_FAILURE_SHARE * status.committed_per_s).max(1.0);
     let frequent = status.transactions.failures.iter().filter(move |rate| rate.per_s >= min_rate);
     // A request for a partition without a primary can fail in its client, where no server counts it.
     let is_lower_bound = summarize_partitions(status, PartitionState::Unavailable).is_some();

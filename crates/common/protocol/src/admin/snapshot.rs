@@ -45,6 +45,7 @@ pub const DIFFERENT_COPIES_REASON: &str = "its copies differ without a majority"
 /// The id of such a failure if no other applies. No move has it.
 pub const DIFFERENT_COPIES_MOVE_ID: u64 = u64::MAX - 4;
 /// A [`PartitionReport::failure`] with one of these ids, which no move has, gives the role of the partition.
+/// In a snapshot, it may also say why a repair cannot start.
 pub const PASSIVE_ROLE_MOVE_IDS: [(PassiveRole, u64); 2] =
     [(PassiveRole::Standby, u64::MAX - 2), (PassiveRole::Fenced, u64::MAX - 3)];
 
@@ -166,14 +167,12 @@ impl ClusterSnapshot {
     /// Derives the state of each partition and the totals of each server.
     pub fn into_status(mut self) -> ClusterStatus {
         let headroom = predict_headroom(&self);
-        let passive_roles = Vec::from_iter(self.partitions.iter().filter_map(|partition| {
-            let (move_id, _) = partition.report.as_ref()?.failure.as_ref()?;
-            PASSIVE_ROLE_MOVE_IDS
-                .into_iter()
-                .find_map(|(role, id)| (id == *move_id).then_some(role))
-        }));
-        let fence_problem = check_fence(&passive_roles, self.partitions.len().saturating_sub(1));
-        let passive_role = passive_roles.first().copied().filter(|_| fence_problem.is_none());
+        let roles =
+            Vec::from_iter(self.partitions.iter().skip(1).filter_map(PartitionSnapshot::get_role));
+        let fence_problem = check_fence(&roles);
+        let passive_role = roles.into_iter().flatten().next().filter(|_| fence_problem.is_none());
+        let workers = self.servers.iter().flat_map(|server| &server.workers);
+        let committed_per_s = workers.fold(0.0, |sum, worker| sum + worker.commit_rate);
         let to_entry = |server: ServerSnapshot| {
             let failover_count = self.failover_counts.get(&server.info.id).copied();
             let resident_bytes =
@@ -210,6 +209,8 @@ impl ClusterSnapshot {
             planner: self.planner,
             is_balancing_paused: self.is_balancing_paused,
             passive_role,
+            standby_lag_seconds: None,
+            committed_per_s,
             servers: servers.into_values().collect(),
             partitions,
             system_partition,
@@ -232,12 +233,12 @@ impl ClusterSnapshot {
     }
 }
 
-/// Reports a fence that only some of `partition_count` partitions have confirmed in `passive_roles`.
-fn check_fence(passive_roles: &[PassiveRole], partition_count: usize) -> Option<Problem> {
-    let fenced_count = passive_roles.iter().filter(|&&role| role == PassiveRole::Fenced).count();
-    (1..partition_count).contains(&fenced_count).then(|| Problem {
+/// Reports a fence that a serving partition lacks. `roles` omits the partitions whose role is unknown.
+fn check_fence(roles: &[Option<PassiveRole>]) -> Option<Problem> {
+    let fenced_count = roles.iter().filter(|&&role| role == Some(PassiveRole::Fenced)).count();
+    (1..roles.len()).contains(&fenced_count).then(|| Problem {
         severity: Severity::Critical,
-        summary: format!("only {fenced_count} of {partition_count} partitions are known to be fenced"),
+        summary: format!("only {fenced_count} of {} partitions are known to be fenced", roles.len()),
         advice: "The others may still commit. Repeat the `stampede standby` command that was interrupted: \
                  `fence`, `switchover` or `unfence`."
             .to_owned(),
@@ -271,8 +272,8 @@ impl ServerSnapshot {
             primary_count: 0,
             replica_count: 0,
             busy_fraction: workers().map(|worker| worker.busy_fraction).fold(0.0, f32::max),
-            requests_per_s: workers().map(|worker| worker.request_rate as u64).sum(),
-            committed_per_s: workers().map(|worker| worker.commit_rate as u64).sum(),
+            requests_per_s: workers().map(|worker| worker.request_rate).sum::<f32>().round() as u64,
+            committed_per_s: workers().map(|worker| worker.commit_rate).sum::<f32>().round() as u64,
             byte_count,
             resident_bytes: if resident_bytes == 0 { byte_count } else { resident_bytes },
             is_out_of_memory: workers().any(|worker| worker.is_out_of_memory),
@@ -297,7 +298,20 @@ fn format_servers(servers: &[ServerId]) -> String {
     format!("[{}]", Vec::from_iter(names).join(", "))
 }
 
+/// Returns the role that a [`PartitionReport::failure`] with `move_id` gives.
+pub fn find_passive_role(move_id: u64) -> Option<PassiveRole> {
+    PASSIVE_ROLE_MOVE_IDS.into_iter().find_map(|(role, id)| (id == move_id).then_some(role))
+}
+
 impl PartitionSnapshot {
+    /// Returns `Some(None)` if the partition runs transactions, and `None` if it has no report, or a failure hides its role.
+    fn get_role(&self) -> Option<Option<PassiveRole>> {
+        match self.report.as_ref()?.failure {
+            None | Some((BLOCKED_REPAIR_MOVE_ID | DIFFERENT_COPIES_MOVE_ID, _)) => Some(None),
+            Some((move_id, _)) => find_passive_role(move_id).map(Some),
+        }
+    }
+
     /// Returns the description of the two groups that serve the partition, if there are two.
     pub fn get_split(&self) -> Option<&str> {
         let (move_id, description) = self.report.as_ref()?.failure.as_ref()?;
@@ -344,7 +358,10 @@ impl PartitionSnapshot {
         let causes = BTreeSet::from_iter(missing).into_iter().filter_map(describe_member);
         let failure = self.report.as_ref().and_then(|report| report.failure.as_ref());
         let blocked_repair = failure
-            .filter(|(move_id, _)| *move_id == BLOCKED_REPAIR_MOVE_ID)
+            .filter(|(move_id, cause)| {
+                *move_id == BLOCKED_REPAIR_MOVE_ID
+                    || find_passive_role(*move_id).is_some() && !cause.is_empty()
+            })
             .map(|(_, cause)| format!("{BLOCKED_REPAIR_PREFIX}{cause}"));
         let (state, reason) = if let Some(split) = self.get_split() {
             (PartitionState::Degraded, Some(split.to_owned()))
@@ -379,7 +396,10 @@ impl PartitionSnapshot {
             is_pinned: self.is_pinned,
             row_count: self.load.row_count,
             byte_count: self.load.byte_count,
-            requests_per_s: self.report.as_ref().map_or(0, |_| self.load.request_rate as u64),
+            requests_per_s: self
+                .report
+                .as_ref()
+                .map_or(0, |_| self.load.request_rate.round() as u64),
         }
     }
 

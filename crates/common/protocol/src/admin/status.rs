@@ -21,6 +21,12 @@ pub struct ClusterStatus {
     pub is_balancing_paused: bool,
     /// Present if the cluster refuses transactions because it is a standby, or is fenced.
     pub passive_role: Option<crate::standby::PassiveRole>,
+    /// The age of the last cut of a standby that has one.
+    #[serde(default)]
+    pub standby_lag_seconds: Option<f64>,
+    /// The transactions that commit per second. The rates of the servers are rounded, so their sum can differ.
+    #[serde(default)]
+    pub committed_per_s: f32,
     /// The servers, by id.
     pub servers: Vec<ServerStatus>,
     /// The data partitions, by id.

@@ -221,6 +221,7 @@ impl Principal {
             RetireSource(_) => self.authorize_command(Capability::Admin, "retire-source"),
             SetAwaitingRestore { .. } => self.authorize_command(Capability::Admin, "restore"),
             Standby(bytes) => match crate::frame::decode(bytes) {
+                Ok(StandbyRequest::InspectForStatus) => self.require_capability(Capability::Status),
                 Ok(StandbyRequest::Claim(_)) => {
                     self.authorize_command(Capability::Admin, "standby")
                 }

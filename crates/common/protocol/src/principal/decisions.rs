@@ -204,6 +204,14 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
         Request::RaiseKeyFloor(..) | Request::RecordSource => {
             &[Grant::Capability(Capability::Import)]
         }
+        Request::Standby(bytes)
+            if matches!(
+                crate::frame::decode(bytes),
+                Ok(crate::standby::StandbyRequest::InspectForStatus)
+            ) =>
+        {
+            &[Grant::Capability(Capability::Status)]
+        }
         Request::SetAwaitingRestore { .. }
         | Request::IsAwaitingRestore
         | Request::Standby(_)

@@ -7,8 +7,8 @@ use stampede_mutation::is_mutated;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{
-    OperationKind, iterate_operations, validate_operations, validate_operations_with,
-    validate_placeholders,
+    OperationKind, is_reserved_table, iterate_operations, validate_operations,
+    validate_operations_with, validate_placeholders,
 };
 use stampede_protocol::result::{decode_failure_result, split_result};
 use stampede_store::prefetch::prefetch_elements;
@@ -160,6 +160,15 @@ pub(super) struct Plan {
 }
 
 impl Plan {
+    /// Returns whether the request involves several partitions even without its idempotency key.
+    #[cold]
+    pub fn has_rows_in_several_partitions(&self, partition_count: u16) -> bool {
+        let mut partitions = (iterate_operations(self.get_request()))
+            .filter(|operation| !is_reserved_table(operation.table))
+            .map(|operation| PartitionId::from_key(operation.key, partition_count));
+        partitions.next().is_some_and(|first| partitions.any(|partition| partition != first))
+    }
+
     /// Passes the share of each partition but `home` to `add_participant`, in ascending order.
     #[inline(always)]
     pub fn new(

@@ -471,7 +471,9 @@ impl Task {
         let kind = match self.identity.id {
             _ if self.phase.is_reserving() => TransactionKind::Reservation,
             None => TransactionKind::Read,
-            Some(_) if self.votes.get_voters().is_empty() => TransactionKind::Write,
+            Some(_) if !self.plan.has_rows_in_several_partitions(context.get_partition_count()) => {
+                TransactionKind::Write
+            }
             Some(_) => TransactionKind::MultiPartition,
         };
         match progress {

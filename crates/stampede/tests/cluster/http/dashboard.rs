@@ -137,7 +137,7 @@ async fn dashboard_shows_markup_as_text_and_reports_a_failover() {
     let browser = Browser::start().await;
     let url = format!("https://{}/", cluster.get_servers()[0].http_address);
     browser.send_command("/url", json!({"url": url})).await;
-    browser.wait_for_text("error", "Bearer").await;
+    browser.wait_for_text("health", "sign in").await;
     let token = &cluster.get_credentials().unwrap().get_token(AccessLevel::ReadOnly);
     browser.type_text("#token", &format!("\u{201c}{token}\u{201d}\n")).await;
     browser.send_command("/refresh", json!({})).await;
@@ -194,6 +194,11 @@ async fn dashboard_shows_markup_as_text_and_reports_a_failover() {
     browser.wait_for_text("health", "outdated").await;
     cluster.kill_server(0);
     browser.wait_for_text("health", "disconnected; the figures are from").await;
+    let links =
+        "[...document.querySelectorAll('#other-servers:not([hidden]) a')].map((link) => link.href)";
+    let links = browser.evaluate_script(links).await;
+    let other_url = format!("https://{}/", cluster.get_servers()[1].http_address);
+    assert!(links[0] == other_url && links[1] != url, "{links}");
 }
 
 #[tokio::test]
@@ -229,7 +234,8 @@ async fn dashboard_is_cleared_when_its_token_is_revoked() {
     let browser = Browser::start().await;
     let url = format!("https://{}/", cluster.get_servers()[0].http_address);
     browser.send_command("/url", json!({"url": url})).await;
-    browser.wait_for_text("error", "Bearer").await;
+    browser.wait_for_text("health", "sign in").await;
+    assert_eq!(browser.evaluate_script("document.getElementById('error').hidden").await, true);
     let empty_text = browser.get_text("main").await;
     let credentials = cluster.get_credentials().unwrap();
     let [first_token, second_token] =
@@ -250,6 +256,10 @@ async fn dashboard_is_cleared_when_its_token_is_revoked() {
     browser.type_text("#token", &format!("{second_token}\n")).await;
     browser.wait_for_text("partition-count", "16 / 16").await;
     assert!(!browser.get_text("body").await.contains("secret-key"));
+
+    browser.evaluate_script("document.querySelector('#sign-out:not([hidden])').click()").await;
+    browser.wait_for_text("health", "sign in").await;
+    assert_eq!(browser.get_text("main").await, empty_text);
 }
 
 #[tokio::test]
@@ -277,8 +287,14 @@ async fn dashboard_shows_a_passive_role_instead_of_an_alarm() {
     assert!(!text.contains("a partition that does not answer"), "{text}");
     assert_ne!(browser.get_text("#health").await, "healthy");
 
-    browser.override_status("status.passive_role = 'standby'").await;
-    assert!(browser.get_text("#role").await.starts_with("standby"));
+    let outage = "status.passive_role = null; status.partitions.forEach((item) => (item.state = 'unavailable'))";
+    browser.override_status(outage).await;
+    assert!(browser.get_text("header").await.contains("fenced for a switchover"));
+    browser
+        .override_status("status.passive_role = 'standby'; status.standby_lag_seconds = 42")
+        .await;
+    let role = browser.get_text("#role").await;
+    assert!(role.starts_with("standby") && role.ends_with("lag 42 s"), "{role}");
     browser.override_status("").await;
     run_on_cluster(&cluster, &["standby", "unfence"]).await;
     browser.wait_for_text("probe-latency", "of 16 failed").await;
@@ -352,6 +368,37 @@ async fn dashboard_draws_no_line_across_a_suspension() {
     browser.override_status("").await;
     let fraction = browser.evaluate_script("maxLineFraction").await.as_f64().unwrap();
     assert!(fraction < 0.4, "a line spans {fraction} of the chart");
+}
+
+#[tokio::test]
+#[ignore = "requires chromium and chromedriver"]
+async fn dashboard_shows_every_server_with_its_state_on_any_screen() {
+    let cluster = TestCluster::start().await;
+    let browser = Browser::open_dashboard(&cluster).await;
+    let statements = "status.problems = [];
+        status.committed_per_s = 5;
+        status.hot_rows = [{ row: { table: 'stock', key: 'lamp' }, partition: 15, requests_per_s: 120000 }];
+        status.migrations = [{ partition: 4095, from: 100, to: 101, reason: 'balance', phase: 'starting' }];
+        status.servers = Array.from({ length: 24 }, (_, id) => ({
+            ...status.servers[0], id, committed_per_s: 0, is_demoted: id === 1,
+            state: { 2: 'drained', 23: 'down' }[id] ?? 'up' }))";
+    browser.override_status(statements).await;
+    assert!(browser.get_text("#health").await.starts_with("1 server down"));
+    assert_eq!(browser.get_text("#throughput").await, "5 tx/s");
+    let styles = "new Set([0, 1, 2, 23].map((id) => getComputedStyle(servers.children[id]))
+        .map((style) => style.border + style.outline)).size";
+    assert_eq!(browser.evaluate_script(styles).await, 4);
+    for width in [1400, 320] {
+        let screen =
+            json!({"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": false});
+        let command = json!({"cmd": "Emulation.setDeviceMetricsOverride", "params": screen});
+        browser.send_command("/goog/cdp/execute", command).await;
+        let overflows = "[document.documentElement, ...document.querySelectorAll('section')]
+            .filter((item) => item.scrollWidth > item.clientWidth)
+            .concat(servers.scrollHeight > servers.clientHeight ? servers : [])
+            .map((item) => item.innerText.slice(0, 30))";
+        assert_eq!(browser.evaluate_script(overflows).await, json!([]), "width={width}");
+    }
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_client::Target;
+use stampede_client::{Target, TransactionOptions};
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::admin::status::{ClusterStatus, PartitionState, Severity};
 use stampede_protocol::client::RequestBody;
@@ -39,6 +39,38 @@ fn slow_followers_are_reported_with_the_stage_and_the_row() {
     let slow = &transactions.slow_transactions[0];
     assert_eq!((slow.kind, slow.stage), (TransactionKind::Write, Stage::Replication));
     assert_eq!(slow.row.as_ref().unwrap().table, TABLE);
+}
+
+#[test]
+fn low_rate_of_many_workers_is_not_rounded_down() {
+    let mut simulation = create_cluster(Options::new(1, 6));
+    let (partitions, mut rate_sum) = (simulation.list_partitions(), 0.0);
+    for index in 0..200 {
+        let partition = partitions[index % partitions.len()];
+        simulation.start_transaction(0, &create_deposit(&simulation, &[partition]));
+        simulation.run_for(Duration::from_millis(200));
+        rate_sum += simulation.fetch_cluster_status().committed_per_s;
+    }
+    assert!((4.5..5.5).contains(&(rate_sum / 200.0)), "the status shows {} tx/s", rate_sum / 200.0);
+}
+
+#[test]
+fn write_of_one_partition_with_an_unscoped_key_is_no_checkout() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let (deposit, end) =
+        (create_deposit(&simulation, &[HOME]), simulation.get_time() + Duration::from_secs(2));
+    while simulation.get_time() < end {
+        let options =
+            TransactionOptions::default().with_idempotency_key(simulation.get_time().0.to_string());
+        let ticket = simulation
+            .start_request(0, |machine, token| machine.execute(&deposit, &options, token));
+        simulation.wait_for_transaction(ticket).unwrap();
+    }
+    let latencies = simulation.fetch_cluster_status().transactions.latencies;
+    assert_eq!(
+        Vec::from_iter(latencies.iter().map(|latency| latency.kind)),
+        [TransactionKind::Write]
+    );
 }
 
 #[test]

@@ -8,6 +8,8 @@ use stampede_backup::standby::{
 };
 use stampede_client::Target;
 use stampede_protocol::frame::encode;
+use stampede_protocol::handshake::AccessLevel;
+use stampede_protocol::principal::Principal;
 use stampede_protocol::standby::PassiveRole;
 use stampede_sim::operator::{
     create_feed, is_feed_suspended, start_checked_promotion, start_pair_command,
@@ -573,4 +575,42 @@ fn commands_in_random_order_leave_at_most_one_writable_cluster() {
         assert_eq!(count_serving_partitions(&mut pair.source), 0);
         assert_eq!(read_balances(&mut pair.standby), [1; 2]);
     }
+}
+
+#[test]
+fn status_keeps_the_fence_beside_stopped_servers() {
+    for stopped_count in [1, 2] {
+        let mut simulation = create_cluster(Options::new(1, 4));
+        change_fence(&mut simulation, true).unwrap();
+        simulation.list_servers().into_iter().for_each(|id| simulation.set_out_of_memory(id, true));
+        let members = simulation.get_members(PartitionId::SYSTEM);
+        let outsiders = simulation.list_servers().into_iter().filter(|id| !members.contains(id));
+        for server in outsiders.chain(members).take(stopped_count) {
+            simulation.kill_server(server);
+        }
+        simulation.run_for(to_millis(70_000));
+        let status = simulation.fetch_cluster_status();
+        assert_eq!(status.passive_role, Some(PassiveRole::Fenced), "{:?}", status.problems);
+        let problems = format!("{:?}", status.problems);
+        let expected = if stopped_count == 1 { "The repair is blocked" } else { "unavailable" };
+        assert!(problems.contains(expected) && !problems.contains("interrupted"), "{problems}");
+    }
+}
+
+#[test]
+fn status_warns_of_a_standby_whose_process_has_stopped() {
+    let mut pair = ClusterPair::new();
+    let fetch_status = |standby: &mut Simulation| {
+        standby.set_client_principal(1, Principal::from_level(AccessLevel::ReadOnly));
+        let ticket = standby.start_client_call(1, async |client| client.get_cluster_status().await);
+        standby.wait_for_client_call(ticket).unwrap()
+    };
+    pair.run_for(2000);
+    let status = fetch_status(&mut pair.standby);
+    assert!(status.standby_lag_seconds.unwrap() < 2.0 && status.problems.is_empty(), "{status:?}");
+    pair.kill_process();
+    pair.standby.run_for(to_millis(12_000));
+    let status = fetch_status(&mut pair.standby);
+    assert!((12.0..14.0).contains(&status.standby_lag_seconds.unwrap()), "{status:?}");
+    assert!(status.problems[0].summary.ends_with("s behind its source"), "{:?}", status.problems);
 }
