@@ -1,6 +1,6 @@
 # An `on_expire` added to a row that a scan had reported as absent
 
-Status: superseded by [a row exists until the log deletes it](../../decisions/no-skipped-overdue-rows.md).
+Status: superseded by [logged skips](../../decisions/logged-skips.md).
 
 **Found by** a model tester of the core. After a mass expiry, one transaction found a hold, but not the expired row that the hold updates. Once the hold had expired, that row was still absent.
 

@@ -18,6 +18,7 @@ mod intent;
 mod key_table;
 mod log_record;
 mod outcome;
+mod overdue_ranges;
 mod pending;
 mod spaces;
 mod stores;
@@ -56,6 +57,7 @@ pub use self::outcome::{
     Outcome, OutcomeRecord, OwnerMark, count_committed_ids, encode_block_group,
     encode_client_group, is_valid_block,
 };
+pub use self::overdue_ranges::OverdueRanges;
 pub use self::pending::PendingTable;
 use self::spaces::{STORE_SPACES, get_store_index};
 use self::stores::{NoUndo, Stores};
@@ -205,6 +207,12 @@ impl PartitionState {
     #[inline]
     pub fn prefetch_expiry_end(&self, byte_count: usize) {
         self.stores.expiry_index.prefetch_end(byte_count);
+    }
+
+    /// Returns the ranges of rows that count as deleted, without the rows that were written since.
+    #[inline]
+    pub fn get_overdue_ranges(&self) -> &RefCell<OverdueRanges> {
+        &self.stores.overdue_ranges
     }
 
     /// Returns the rows whose additions [`Self::apply_entries`] records.
@@ -357,6 +365,7 @@ impl PartitionState {
 
     /// Undoes the entries after `commit_index`. Returns whether any of them changed the state.
     pub fn undo_entries(&mut self, commit_index: LogIndex) -> bool {
+        self.stores.overdue_ranges.take();
         // The writes of a primary are not recorded.
         self.stores.watched_rows.take();
         let undo = std::mem::take(&mut self.undo);

@@ -18,6 +18,7 @@ use crate::digest::DigestPass;
 use crate::expiry_index::ExpiryIndex;
 use crate::key_table::{Fingerprint, KeyTable, PackedKey};
 use crate::outcome::OutcomeRecord;
+use crate::overdue_ranges::OverdueRanges;
 use crate::spaces::{STORE_SPACES, get_store_index};
 use crate::undo::UndoLog;
 use crate::watched_rows::WatchedRows;
@@ -49,6 +50,8 @@ impl UndoSink for UndoLog {
 #[repr(C)]
 pub(crate) struct Stores {
     pub digest: Option<Box<DigestPass>>,
+    /// A cache, which readers extend.
+    pub overdue_ranges: RefCell<OverdueRanges>,
     /// Only a follower has any.
     pub watched_rows: RefCell<WatchedRows>,
     /// No row has had a higher version.
@@ -69,6 +72,7 @@ impl Stores {
     pub fn new(hash_seed: u64) -> Self {
         Self {
             digest: None,
+            overdue_ranges: RefCell::default(),
             watched_rows: RefCell::default(),
             max_version: 0,
             max_timestamp: CommitTimestamp::ZERO,
@@ -310,6 +314,9 @@ impl Stores {
                 return;
             }
             value = value.filter(|_| packed.is_none());
+        }
+        if space == Space::Rows && value.is_some() {
+            self.overdue_ranges.get_mut().exclude_key(&self.stores[get_store_index(space)], key);
         }
         let get_expiry_ms =
             |value| StoredRow::decode_expiry(value).filter(|_| space == Space::Rows);

@@ -1,18 +1,23 @@
 //! Executes operations and tests them against the locks (R13, R14).
 
+mod overdue_ranges;
+
 use stampede_base::output_budget::{settle_result, try_reserve_result};
 use stampede_mutation::is_mutated;
-use stampede_partition::execution::{Access, Execution, Mode, Source, decode_row};
+use stampede_partition::execution::{
+    Access, Execution, MAX_OVERDUE_ROW_COUNT, Mode, Source, decode_row,
+};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{Condition, OperationKind, iterate_operations};
 use stampede_store::Key;
 
+use self::overdue_ranges::record_overdue_ranges;
 use crate::admission::{Deferral, check_growth, find_log_deferral};
 use crate::concurrency::{Rank, Requester, Verdict};
 use crate::context::Context;
 use crate::coverage_marks::Mark;
-use crate::expiry::{BlockedExpiries, delete_overdue_row};
+use crate::expiry::{BlockedExpiries, delete_overdue_row, is_skipped_row};
 use crate::keys::check_new_keys;
 use crate::participant::test_feed_lock;
 use stampede_protocol::RowRef;
@@ -54,6 +59,7 @@ pub(crate) fn evaluate_operations<'a>(
             rows: context.primary.get_state().get_store(Space::Rows),
             keys: context.primary.get_state().get_keys(),
             key_retention: context.messenger.turn.settings.key_retention,
+            overdue_ranges: context.primary.get_state().get_overdue_ranges(),
             write_version: context.primary.get_next_index(),
             clock_ms: context.get_clock_ms(),
             is_intent: false,
@@ -193,6 +199,12 @@ fn find_contended_check(
 #[cold]
 fn delete_overdue_rows(context: &mut Context, execution: &mut Execution, requester: &Requester) {
     context.record_mark(Mark::RequestMetOverdueRow);
+    if let Some(row) = execution.overdue_rows.get(MAX_OVERDUE_ROW_COUNT - 1)
+        && let Some(range) = &row.range
+    {
+        let key = Key { sort_key: &range.start, ..row.key };
+        record_overdue_ranges(context, key, requester);
+    }
     let mut blocked = BlockedExpiries::default();
     execution.overdue_rows.retain(|row| {
         let range = row.range.as_ref().expect("the access of an overdue row is a range");
@@ -203,7 +215,7 @@ fn delete_overdue_rows(context: &mut Context, execution: &mut Execution, request
         if record.is_some_and(|record| decode_row(record.value).expiry_ms.is_none()) {
             return false;
         }
-        let is_free = context.locks.is_row_free(row, requester);
+        let is_free = context.locks.is_row_free(row, requester) || is_skipped_row(context, key);
         if is_free {
             delete_overdue_row(context, key, requester, &mut blocked);
         }

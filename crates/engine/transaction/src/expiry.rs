@@ -1,11 +1,11 @@
 //! Row expiry (R43).
 //!
-//! A row exists until a log entry deletes it, so no reader omits an overdue row by its own clock. A request that
-//! meets one deletes it and starts over. A table scan runs one sweep and returns what is left, and an export
-//! returns every row of its cut.
+//! A request that meets an overdue row deletes it and starts over. Only a scan behind a mass expiry skips rows instead,
+//! and [logs that](skip_clocks). A table scan, after one sweep, and an export return the other overdue rows.
 
 mod on_expire;
 mod prefetch;
+mod skip_clocks;
 
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use stampede_store::Key;
 
 pub(crate) use self::on_expire::BlockedExpiries;
 use self::on_expire::{create_updates, delete_expired_targets, expire_with_updates};
+pub(crate) use self::skip_clocks::log_skip_clock;
 use crate::TICK_PERIOD;
 use crate::admission::is_log_credit_exhausted;
 use crate::changes::write_expiry;
@@ -136,6 +137,11 @@ pub(crate) fn sweep_if_overdue(context: &mut Context) {
     }
 }
 
+/// Returns whether scans already treat the row `key` as deleted, so that no lock protects it.
+pub(crate) fn is_skipped_row(context: &Context, key: Key) -> bool {
+    context.primary.get_state().get_overdue_ranges().borrow().contains_key(key)
+}
+
 /// Deletes a bounded number of overdue rows, except those that are locked (R14). The next sweep continues
 /// behind the rows that it has deleted, that are locked, or whose `on_expire` a stalled intent blocks.
 pub(crate) fn sweep_overdue_rows(context: &mut Context) {
@@ -154,7 +160,7 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
         .take_while(|&(expiry_ms, _)| expiry_ms <= clock_ms);
     let overdue_rows: SmallVec<[_; 8]> = (candidates.by_ref())
         .take(MAX_VISITED_ROW_COUNT)
-        .filter(|&(_, key)| is_unlocked(context, key))
+        .filter(|&(_, key)| is_unlocked(context, key) || is_skipped_row(context, key))
         .take(MAX_SWEEP_ROW_COUNT)
         .take_while(charge_row)
         .map(|(expiry_ms, key)| {
@@ -198,6 +204,8 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     context.policies.budget.charge_work(work_bytes);
     if is_budget_exhausted {
         context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
+    } else {
+        context.primary.get_state().get_overdue_ranges().take();
     }
     context.finish_dated_entry();
 }

@@ -10,6 +10,7 @@ pub mod key_lifetime;
 mod range;
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -22,15 +23,15 @@ use stampede_protocol::limits::{MAX_EXAMINED_BYTES, MAX_ROW_BYTES};
 use stampede_protocol::operation::{ScanRef, iterate_operations};
 use stampede_protocol::result::{check_results_length, write_get_result};
 use stampede_protocol::transaction::StoredRow;
-use stampede_protocol::{Operation, OperationKind, RowRef, VersionedRow};
-use stampede_state::{AccessRecord, KeyTable};
+use stampede_protocol::{Operation, OperationKind, RowRef, Transaction, VersionedRow};
+use stampede_state::{AccessRecord, KeyTable, OverdueRanges};
 use stampede_store::{GroupHash, Key, Store};
 
 use self::access::Staged;
 pub use self::access::{Access, to_row_name};
 pub use self::claims::{FieldClaim, INLINE_FIELD_COUNT, KeyRange, Mode};
 use self::key_lifetime::compute_key_ttl_ms;
-use self::range::RangeOperation;
+use self::range::{RangeOperation, encode_locking_scan};
 
 /// An execution whose work exceeds this counts against the budget of its turn.
 pub const MAX_SMALL_WORK_BYTES: usize = 16 << 10;
@@ -44,7 +45,7 @@ const MAX_SMALL_ROW_BYTES: usize = 4 << 10;
 /// What a range operation is charged for sorting each written row of its group, beside the sort key.
 const EXAMINED_BYTES_PER_STAGED_ROW: usize = 256;
 /// An execution stops when it has met this many overdue rows.
-const MAX_OVERDUE_ROW_COUNT: usize = 1024;
+pub const MAX_OVERDUE_ROW_COUNT: usize = 1024;
 /// The rows of this many first accesses are found by a scan, and the others through a hash table.
 const SCANNED_ACCESS_COUNT: usize = 16;
 /// A transaction that reads more ranges of one group locks the whole group.
@@ -58,6 +59,8 @@ pub struct Source<'a> {
     pub keys: &'a KeyTable,
     /// The retention of dated idempotency keys.
     pub key_retention: Duration,
+    /// The overdue rows that a scan treats as deleted.
+    pub overdue_ranges: &'a RefCell<OverdueRanges>,
     /// The version that later operations see of a row that the transaction has written.
     pub write_version: LogIndex,
     /// The partition's clock.
@@ -100,6 +103,8 @@ struct AccessIndex<'a> {
     rows: FxHashMap<Key<'a>, usize>,
     /// For each group, the number of its range operations and the access of the last one.
     ranges: FxHashMap<&'a [u8], (usize, usize)>,
+    /// The index of each scan that may have skipped rows, with its [`encode_locking_scan`].
+    locking_scans: FxHashMap<u32, Transaction>,
 }
 
 /// The outcome of a run of operations, which it borrows.
@@ -173,7 +178,7 @@ impl<'a> Execution<'a> {
         let mut index = 0;
         for operation in iterate_operations(operations) {
             let result = match operation.get_scan() {
-                Some(scan) => self.run_range_operation(source, &operation, scan),
+                Some(scan) => self.run_range_operation(source, &operation, index, scan),
                 None if operation.is_compound() => {
                     self.run_compound_operation(source, operation.bytes)
                 }
@@ -192,6 +197,17 @@ impl<'a> Execution<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the executed `operations` in the form that an intent logs. A later primary does not know
+    /// which rows a scan has skipped, and would end its page, and so its lock, among them.
+    pub fn replace_skipping_scans<'b>(&self, operations: &'b [u8]) -> Cow<'b, [u8]> {
+        let scans = self.index.as_ref().map(|index| &index.locking_scans);
+        let Some(scans) = scans.filter(|scans| !scans.is_empty()) else { return operations.into() };
+        let encodings = (0..).zip(iterate_operations(operations)).map(|(index, operation)| {
+            scans.get(&index).map_or(operation.bytes, Transaction::as_bytes)
+        });
+        Vec::from_iter(encodings).concat().into()
     }
 
     /// Returns the accesses of the operations so far.
@@ -418,6 +434,7 @@ impl<'a> Execution<'a> {
         &mut self,
         source: &Source,
         operation: &Operation<'a>,
+        operation_index: u32,
         scan: ScanRef,
     ) -> Result<(), Error> {
         let group = operation.group;
@@ -439,11 +456,16 @@ impl<'a> Execution<'a> {
         let mut range = KeyRange { start: scan.start.to_vec(), end: scan.end.map(<[u8]>::to_vec) };
         let staged_rows = self.accesses.iter().filter(|access| is_staged(access)).collect();
         let results_length = self.results.len();
+        let skipped_ranges = &*source.overdue_ranges.borrow();
         let result = source.check_examined_bytes(self.examined_bytes).and_then(|()| {
-            let operation = RangeOperation { source, operation, scan, staged_rows };
+            let operation = RangeOperation { source, operation, scan, staged_rows, skipped_ranges };
             operation.read_rows(&mut range, self.results, &mut self.overdue_rows)
         });
         self.add_work(self.results.len() - results_length);
+        if operation.kind == OperationKind::Scan && skipped_ranges.has_group(group) {
+            let locking_scans = &mut self.index.get_or_insert_default().locking_scans;
+            locking_scans.insert(operation_index, encode_locking_scan(operation, &range));
+        }
         // As after a `get`, the transaction depends on the whole of each row that it has read.
         let is_read =
             |access: &Access| is_staged(access) && range.contains_key(access.key.sort_key);

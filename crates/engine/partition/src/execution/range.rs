@@ -2,11 +2,11 @@
 
 use std::cmp::Ordering;
 
-use stampede_mutation::is_mutated;
 use stampede_protocol::error::Error;
 use stampede_protocol::operation::ScanRef;
 use stampede_protocol::result::write_scan_result;
-use stampede_protocol::{Operation, OperationKind, RowRef, VersionedRow};
+use stampede_protocol::{Operation, OperationKind, RowRef, Scan, Transaction, VersionedRow};
+use stampede_state::OverdueRanges;
 
 use crate::execution::access::Access;
 use crate::execution::claims::KeyRange;
@@ -19,6 +19,17 @@ pub(super) struct RangeOperation<'a, 'input> {
     pub scan: ScanRef<'a>,
     /// The accesses that have changed rows of the operation's group. Each has its after-image.
     pub staged_rows: Vec<&'a Access<'input>>,
+    pub skipped_ranges: &'a OverdueRanges,
+}
+
+/// Returns a scan of `range` in the group of `operation` with a limit of 0, which only an intent may
+/// have. It reads no row, and locks the whole range.
+#[cold]
+pub(super) fn encode_locking_scan(operation: &Operation, range: &KeyRange) -> Transaction {
+    let table = str::from_utf8(operation.table).expect("the operation is validated");
+    let (KeyRange { start, end }, mut transaction) = (range.clone(), Transaction::new());
+    transaction.scan(table, operation.key, &Scan { start, end, limit: 0, reverse: false });
+    transaction
 }
 
 impl<'input> RangeOperation<'_, 'input> {
@@ -29,22 +40,23 @@ impl<'input> RangeOperation<'_, 'input> {
         results: &mut Vec<u8>,
         overdue_rows: &mut Vec<Access<'input>>,
     ) -> Result<(), Error> {
-        let Self { source, operation, scan, mut staged_rows } = self;
-        // An intent of release 0.3.0 or earlier can hold such a scan, which only locks its range.
+        let Self { source, operation, scan, mut staged_rows, skipped_ranges } = self;
         if scan.limit == 0 {
             return Ok(());
         }
         // An overdue row is left out, so that the scan goes on to meet the next ones.
-        let records = source.rows.scan(operation.group, scan.get_bounds(), scan.reverse);
-        let stored_rows = records.map_while(|record| {
+        let records = skipped_ranges.scan_records(
+            source.rows,
+            operation.group,
+            scan.get_bounds(),
+            scan.reverse,
+        );
+        let stored_rows = records.flatten().map_while(|record| {
             let stored = decode_row(record.value);
             if !source.is_overdue(&stored) {
                 return Some((record.key.sort_key, Some(to_versioned_row(stored, record.version))));
             }
-            if !is_mutated("scan-skips-overdue-rows") {
-                overdue_rows
-                    .push(source.create_overdue_access(operation.group, record.key.sort_key));
-            }
+            overdue_rows.push(source.create_overdue_access(operation.group, record.key.sort_key));
             (overdue_rows.len() < MAX_OVERDUE_ROW_COUNT).then_some((record.key.sort_key, None))
         });
         let compare_keys = |left: &[u8], right: &[u8]| {

@@ -14,3 +14,6 @@ pub const ROLE_GROUP: &[u8] = b"role";
 pub const OUTCOME_BASELINE_GROUP: &[u8] = b"outcome_baseline";
 /// The empty record that lasts from a restore, a promotion or a lossy recovery until the end of its command.
 pub const INCOMPLETE_OPENING_GROUP: &[u8] = b"incomplete_opening";
+/// The records of the groups of rows in which a scan has skipped overdue rows. The sort key is such a group, and the
+/// value is the partition's clock at the last skip, a `u64`.
+pub const SKIP_CLOCK_GROUP: &[u8] = b"skip_clock";

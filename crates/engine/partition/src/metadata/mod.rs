@@ -10,6 +10,7 @@ mod validation;
 pub use groups::{
     AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, CLOCK_GROUP, INCOMPLETE_OPENING_GROUP,
     LOG_READERS_GROUP, OUTCOME_BASELINE_GROUP, ROLE_GROUP, ReaderName, SEEN_GENERATION_GROUP,
+    SKIP_CLOCK_GROUP,
 };
 pub use key_floor::{DateFloor, FloorStep, KEY_FLOOR_GROUP, KeyFloor};
 pub use outcomes::{HORIZON_GROUP, Horizon, OUTCOME_AGES_GROUP, OutcomeAges};

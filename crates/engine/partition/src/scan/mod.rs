@@ -272,7 +272,10 @@ impl<'a> PageReader<'a> {
                     return;
                 }
             };
-            if let Some(row) = self.select_row(key, record) {
+            let skipped_ranges = pending_rows.context.primary.get_state().get_overdue_ranges();
+            if !skipped_ranges.borrow().contains_key(record.key)
+                && let Some(row) = self.select_row(key, record)
+            {
                 encode(&mut self.rows, &row);
                 if StoredRow::has_on_expire(record.value) {
                     encode(

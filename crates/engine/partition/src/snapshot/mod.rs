@@ -17,7 +17,7 @@ use crate::feed::{
 use crate::history::{CommitStamp, RowChange};
 use crate::metadata::{
     AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, CLOCK_GROUP, KEY_FLOOR_GROUP, KeyFloor,
-    LOG_READERS_GROUP, ROLE_GROUP, ReaderName, is_valid_outcome_record, to_key,
+    LOG_READERS_GROUP, ROLE_GROUP, ReaderName, SKIP_CLOCK_GROUP, is_valid_outcome_record, to_key,
 };
 use crate::scan::{ScanOrders, compute_ttl_ms};
 use stampede_mutation::is_mutated;
@@ -46,7 +46,7 @@ use stampede_state::{
     AccessKind, AccessRecord, Decision, Intent, IntentBody, IntentHeader, LogRecord, PackedKey,
     PartitionState, decode_expiry_key, write_image_changes,
 };
-use stampede_store::Key;
+use stampede_store::{Key, Record};
 
 use self::cut::LateCommit;
 pub use self::cut::find_cut_offset;
@@ -123,6 +123,7 @@ pub fn is_settled_record(mutation: Mutation) -> bool {
         Space::Metadata if group == LOG_READERS_GROUP => decode::<Vec<ReaderName>>(value).is_ok(),
         Space::Metadata if group == ROLE_GROUP => decode::<Role>(value).is_ok(),
         Space::Metadata if group == SCAN_ORDERS_GROUP => decode::<ScanOrders>(value).is_ok(),
+        Space::Metadata if group == SKIP_CLOCK_GROUP => decode::<u64>(value).is_ok(),
         Space::Metadata if group == CLOCK_GROUP => {
             decode(value).is_ok_and(|clock_ms: u64| clock_ms <= MAX_CLOCK_MS)
         }
@@ -150,6 +151,8 @@ pub struct Snapshot {
     /// The commits at or below the cut that follow an entry above it, by the index of their intent. It is
     /// `None` before that entry.
     late_commits: Option<BTreeMap<LogIndex, LateCommit>>,
+    /// The group and sort key of each row that an intent without a decision writes.
+    prepared_keys: BTreeSet<[Vec<u8>; 2]>,
     /// The image record of a timestamp that no commit in the snapshot exceeds, once it is settled.
     timestamp_record: Vec<u8>,
 }
@@ -164,6 +167,7 @@ impl Snapshot {
             state: PartitionState::new(hash_seed),
             tail: Tail::new(cut_index),
             late_commits: None,
+            prepared_keys: BTreeSet::new(),
             timestamp_record: Vec::new(),
         }
     }
@@ -310,15 +314,25 @@ impl Snapshot {
         record.map(|record| record.value).unwrap_or_default()
     }
 
-    /// Iterates over the rows, including overdue ones. The rows of one group are in order.
+    /// Iterates over the rows, including overdue ones that no scan can have skipped (R43). The rows of one group are in order.
     pub fn iterate_rows(&self) -> impl Iterator<Item = Result<SnapshotRow<'_>, SnapshotError>> {
         let clock_ms = self.read_clock_ms();
-        self.state.get_store(Space::Rows).iterate().map(move |record| {
+        let records = self.state.get_store(Space::Rows).iterate();
+        records.filter(|record| !self.is_skipped_row(record)).map(move |record| {
             let (StoredRow { expiry_ms, row, on_expire, .. }, clock_ms) =
                 (StoredRow::decode(record.value)?, clock_ms.clone()?);
             let ttl_ms = expiry_ms.map(|expiry_ms| compute_ttl_ms(expiry_ms, clock_ms));
             Ok(SnapshotRow { key: record.key, row, ttl_ms, on_expire })
         })
+    }
+
+    fn is_skipped_row(&self, row: &Record) -> bool {
+        let Some(expiry_ms) = StoredRow::decode_expiry(row.value) else { return false };
+        let key = Key { group: SKIP_CLOCK_GROUP, sort_key: row.key.group };
+        let skip = self.state.get_store(Space::Metadata).get(key);
+        skip.is_some_and(|skip| decode(skip.value).is_ok_and(|clock_ms: u64| expiry_ms <= clock_ms))
+            && !StoredRow::has_on_expire(row.value)
+            && !self.prepared_keys.contains(&copy_key(row.key))
     }
 
     /// Applies the encoded `accesses` of the intent `index`, and queues their changes in `feeds`.
@@ -366,6 +380,7 @@ impl Snapshot {
     /// Drops the intent `index`, which the source may have committed after the cut.
     fn discard_intent(&mut self, payload: &[u8], index: LogIndex) {
         for key in Intent::iterate_written_keys(payload) {
+            self.prepared_keys.insert(copy_key(key));
             // If an addition has passed the intent, the source can have shown its version with the row of
             // the other order (R26).
             let row = self.state.get_store(Space::Rows).get(key);
@@ -398,6 +413,7 @@ fn execute_intent(
         rows,
         keys: state.get_keys(),
         key_retention: read_key_retention(state),
+        overdue_ranges: state.get_overdue_ranges(),
         write_version: index,
         clock_ms,
         is_intent: true,

@@ -34,6 +34,7 @@ impl Contender {
             key_retention: Default::default(),
             write_version: 1,
             clock_ms: 0,
+            overdue_ranges: &Default::default(),
             is_intent: false,
             is_budget_exhausted: false,
         };

@@ -10,7 +10,8 @@ use stampede_protocol::operation::{ExpiryUpdate, iterate_keys, split_group};
 use stampede_protocol::transaction::StoredRow;
 use stampede_store::{GroupHash, Key};
 
-use super::{WORK_BYTES_PER_DELETION, expire_without_updates};
+use super::skip_clocks::read_skip_clock_ms;
+use super::{WORK_BYTES_PER_DELETION, expire_without_updates, is_skipped_row};
 use crate::changes::write_expiry;
 use crate::concurrency::{Requester, Verdict};
 use crate::context::Context;
@@ -92,8 +93,8 @@ pub(super) fn create_updates(key: Key, on_expire: &[u8]) -> Transaction {
     updates
 }
 
-/// Deletes each row of `updates` that is unlocked and has expired before `expiry_ms`,
-/// the expiry time of the row with these updates. The updates then create it again.
+/// Deletes each row of `updates` that a scan has skipped. So it does with an unlocked one that a former primary may have
+/// skipped, or that has expired before `expiry_ms`, the time of the row with these updates. The updates then create it again.
 pub(super) fn delete_expired_targets(
     context: &mut Context,
     updates: &Transaction,
@@ -107,8 +108,10 @@ pub(super) fn delete_expired_targets(
         if let Some(record) = rows.get_with_hash(key, deletion.hash)
             && let Some(target_ms) = StoredRow::decode_expiry(record.value)
             && !StoredRow::has_on_expire(record.value)
-            && target_ms < expiry_ms
-            && context.locks.is_row_free(&deletion, requester)
+            && (is_skipped_row(context, key)
+                || (target_ms < expiry_ms
+                    || Some(target_ms) <= read_skip_clock_ms(context, key.group))
+                    && context.locks.is_row_free(&deletion, requester))
         {
             context.policies.budget.charge_work(WORK_BYTES_PER_DELETION + record.value.len());
             expire_without_updates(context, key);
@@ -135,6 +138,7 @@ pub(super) fn expire_with_updates(
             rows: state.get_store(Space::Rows),
             keys: state.get_keys(),
             key_retention: context.messenger.turn.settings.key_retention,
+            overdue_ranges: state.get_overdue_ranges(),
             write_version: context.primary.get_next_index(),
             // An overdue row that `delete_expired_targets` has kept expires after this one.
             clock_ms: 0,

@@ -336,7 +336,8 @@ pub(super) fn log_intent(
     let has_operations = needs_operations(context, execution);
     context.primary.open_entry().write_intent(|output| {
         if has_operations {
-            return Intent { header, body: IntentBody::Operations(prepare.operations) }
+            let operations = &execution.replace_skipping_scans(prepare.operations);
+            return Intent { header, body: IntentBody::Operations(operations) }
                 .write_with_id(output, prepare.transaction_id.as_ref());
         }
         Intent { header, body: IntentBody::Accesses(&[]) }
@@ -385,6 +386,7 @@ fn repeat_operations<'a>(
         rows: context.primary.get_state().get_store(Space::Rows),
         keys: context.primary.get_state().get_keys(),
         key_retention: context.messenger.turn.settings.key_retention,
+        overdue_ranges: context.primary.get_state().get_overdue_ranges(),
         write_version: index,
         clock_ms: context.get_clock_ms(),
         is_intent: true,

@@ -11,14 +11,20 @@ use super::*;
 
 const BATCH_ROW_COUNT: usize = 4000;
 const ROW_COUNT: usize = 50 * BATCH_ROW_COUNT;
-/// A worker deletes about 400,000 rows a second.
-const MAX_SCAN_LATENCY: Duration = Duration::from_millis(500);
 
 /// Returns a cluster, a partition key of `PARTICIPANT`, and the time at which all of its rows expire.
 fn create_expiring_rows() -> (Simulation, String, Timestamp) {
+    create_expiring_rows_with(ROW_COUNT, to_millis(5000))
+}
+
+/// Like [`create_expiring_rows`], for `row_count` rows that expire after `lifetime`.
+fn create_expiring_rows_with(
+    row_count: usize,
+    lifetime: Duration,
+) -> (Simulation, String, Timestamp) {
     let mut simulation = create_cluster(Options::new(1, 3));
-    let (key, end) = (simulation.find_key(PARTICIPANT), simulation.get_time() + to_millis(5000));
-    for first_index in (0..ROW_COUNT).step_by(BATCH_ROW_COUNT) {
+    let (key, end) = (simulation.find_key(PARTICIPANT), simulation.get_time() + lifetime);
+    for first_index in (0..row_count).step_by(BATCH_ROW_COUNT) {
         let (mut puts, ttl) = (Transaction::new(), end - simulation.get_time());
         for index in first_index..first_index + BATCH_ROW_COUNT {
             puts.put(("holds", &key, &format!("{index:06}")), &Row::new()).set_ttl(ttl);
@@ -36,13 +42,13 @@ fn count_scanned_rows(simulation: &mut Simulation, key: &str, scan: &Scan) -> us
 }
 
 #[test]
-fn scan_deletes_a_mass_of_overdue_rows_and_finds_the_rows_written_among_them() {
+fn scan_skips_a_mass_of_overdue_rows_and_finds_the_rows_written_among_them() {
     let (mut simulation, key, end) = create_expiring_rows();
     simulation.run_for(end + to_millis(20) - simulation.get_time());
     let start = simulation.get_time();
     assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 0);
     let latency = simulation.get_time() - start;
-    assert!(latency < MAX_SCAN_LATENCY, "the scan took {latency:?}");
+    assert!(latency < to_millis(100), "the scan took {latency:?}");
 
     let mut puts = Transaction::new();
     for sort_key in ["150000", "170000x", "199999"] {
@@ -60,8 +66,8 @@ fn scan_deletes_a_mass_of_overdue_rows_and_finds_the_rows_written_among_them() {
 /// An expected failure: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the scan took")]
-fn scan_behind_many_overdue_rows_is_as_fast_as_behind_few() {
-    let (mut simulation, key, end) = create_expiring_rows();
+fn scan_behind_a_million_overdue_rows_is_as_fast_as_behind_fewer() {
+    let (mut simulation, key, end) = create_expiring_rows_with(1_000_000, to_millis(25_000));
     simulation.run_for(end + to_millis(20) - simulation.get_time());
     let start = simulation.get_time();
     assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 0);
@@ -70,7 +76,7 @@ fn scan_behind_many_overdue_rows_is_as_fast_as_behind_few() {
 }
 
 #[test]
-fn scan_deletes_no_overdue_row_that_a_prepared_transaction_has_read() {
+fn scan_skips_no_overdue_row_that_a_prepared_transaction_has_read() {
     let (mut simulation, key, end) = create_expiring_rows();
     simulation.run_for(end - simulation.get_time() - to_millis(20));
     intercept(&mut simulation, Verdict::Hold, |message| {
@@ -90,18 +96,18 @@ fn scan_deletes_no_overdue_row_that_a_prepared_transaction_has_read() {
 }
 
 #[test]
-fn scan_in_a_participant_deletes_a_mass_of_overdue_rows() {
+fn scan_in_a_participant_skips_a_mass_of_overdue_rows() {
     let (mut simulation, key, end) = create_expiring_rows();
     simulation.run_for(end + to_millis(20) - simulation.get_time());
     let (mut transaction, start) = (create_deposit(&simulation, &[HOME]), simulation.get_time());
     transaction.scan("holds", &key, &Scan::new());
     simulation.execute(0, &transaction).unwrap();
     let latency = simulation.get_time() - start;
-    assert!(latency < MAX_SCAN_LATENCY, "the scan took {latency:?}");
+    assert!(latency < to_millis(100), "the scan took {latency:?}");
 }
 
 #[test]
-fn scan_deletes_runs_of_overdue_rows_that_alternate_with_live_ones() {
+fn scan_skips_runs_of_overdue_rows_that_alternate_with_live_ones() {
     for is_reverse in [false, true] {
         let ((mut simulation, key, end), mut puts) = (create_expiring_rows(), Transaction::new());
         for index in (0..ROW_COUNT).step_by(100) {
@@ -112,24 +118,71 @@ fn scan_deletes_runs_of_overdue_rows_that_alternate_with_live_ones() {
         let (scan, start) = (Scan::new().with_reverse(is_reverse), simulation.get_time());
         assert_eq!(count_scanned_rows(&mut simulation, &key, &scan), ROW_COUNT / 100);
         let latency = simulation.get_time() - start;
-        assert!(latency < MAX_SCAN_LATENCY, "the scan took {latency:?}");
+        assert!(latency < to_millis(100), "the scan took {latency:?}");
     }
+}
+
+/// Commits a transaction whose scan skips the overdue rows and returns the row `x`, and drops its
+/// `Commit`s. It puts a row with a lifetime, so its intent holds the operations.
+fn create_intent_with_skipped_rows() -> (Simulation, String) {
+    let ((mut simulation, key, end), mut puts) = (create_expiring_rows(), Transaction::new());
+    for sort_key in ["x", "y"] {
+        puts.put(("holds", &key, sort_key), &Row::new());
+    }
+    simulation.execute(0, &puts).unwrap();
+    simulation.run_for(end + to_millis(20) - simulation.get_time());
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    });
+    let mut transaction = create_deposit(&simulation, &[HOME]);
+    transaction.scan("holds", &key, &Scan::new().with_limit(1));
+    transaction.put(("receipts", &key), &Row::new()).set_ttl(to_millis(60_000));
+    let commit = simulation.execute(0, &transaction).unwrap();
+    assert_eq!(read_scan_result(&mut &commit.results[..]).unwrap().rows[0].sort_key, b"x");
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
+    assert!(simulation.count_records(PARTICIPANT, Space::Rows) > ROW_COUNT / 2);
+    (simulation, key)
+}
+
+#[test]
+fn intent_keeps_no_skipped_row_from_being_read_as_absent_or_deleted() {
+    let (mut simulation, key) = create_intent_with_skipped_rows();
+    assert_eq!(simulation.read_row(("holds", &key, "199990")), None);
+    assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 2);
+    assert!(simulation.count_records(PARTICIPANT, Space::Rows) > ROW_COUNT / 2);
+    simulation.run_for(to_millis(1000));
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Rows), 2);
+}
+
+#[test]
+fn new_primary_locks_exactly_the_range_of_a_scan_that_has_skipped_rows() {
+    let (mut simulation, key) = create_intent_with_skipped_rows();
+    // No filter applies to a `Commit` within one server.
+    let primaries = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+    let target = simulation.list_servers().into_iter().find(|id| !primaries.contains(id));
+    simulation.migrate(PARTICIPANT, target.unwrap());
+    let tickets = ["w", "z"].map(|sort_key| {
+        let mut put = Transaction::new();
+        put.put(("holds", &key, sort_key), &Row::new());
+        simulation.start_transaction(1, &put)
+    });
+    simulation.run_for(to_millis(1000));
+    assert_eq!(tickets.map(|ticket| simulation.has_reply(ticket)), [false, true]);
+    simulation.clear_filter();
+    tickets.into_iter().for_each(|ticket| _ = simulation.wait_for_transaction(ticket).unwrap());
+    assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 4);
+    assert!(simulation.read_row(("receipts", &key)).is_some());
 }
 
 #[test]
 fn mass_of_locked_overdue_rows_does_not_block_the_deletion_of_later_ones() {
-    let (mut simulation, key, end) = create_expiring_rows();
-    intercept(&mut simulation, Verdict::Drop, |message| {
-        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
-    });
-    // A transaction with this many scans of one partition key locks all of its rows.
-    let mut transaction = create_deposit(&simulation, &[HOME]);
-    (0..9).for_each(|_| transaction.scan("holds", &key, &Scan::new().with_limit(1)));
-    transaction.put(("receipts", &key), &Row::new());
-    simulation.execute(0, &transaction).unwrap();
-    simulation.run_for(end + to_millis(20) - simulation.get_time());
+    let (mut simulation, key) = create_intent_with_skipped_rows();
+    // A new primary does not know the skipped ranges, so the intent locks their rows.
+    let primaries = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+    let target = simulation.list_servers().into_iter().find(|id| !primaries.contains(id));
+    simulation.migrate(PARTICIPANT, target.unwrap());
     let row_count = simulation.count_records(PARTICIPANT, Space::Rows);
-    assert_eq!(row_count, ROW_COUNT);
+    assert!(row_count > ROW_COUNT / 2);
     let mut puts = Transaction::new();
     for index in 0..1000 {
         puts.put(("carts", &key, &index.to_string()), &Row::new()).set_ttl(to_millis(100));
@@ -140,8 +193,28 @@ fn mass_of_locked_overdue_rows_does_not_block_the_deletion_of_later_ones() {
 
     simulation.clear_filter();
     simulation.run_for(to_millis(3000));
-    // The receipt.
-    assert_eq!(simulation.count_records(PARTICIPANT, Space::Rows), 1);
+    // The receipt, `x` and `y`.
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Rows), 3);
+}
+
+#[test]
+fn backup_settles_an_intent_that_has_skipped_rows() {
+    let (mut simulation, _) = create_intent_with_skipped_rows();
+    let backup = capture_before_clearing_filter(&mut simulation);
+    let rows = backup.images.iter().flat_map(|image| image.snapshot.iterate_rows());
+    // The deposit, the receipt, `x` and `y`.
+    assert_eq!(rows.map(Result::unwrap).count(), 4);
+}
+
+#[test]
+fn on_expire_creates_a_row_that_a_scan_has_skipped() {
+    check_skipped_target(&[(150, false), (5, false), (150, true)]);
+}
+
+/// A new primary lacks the skipped ranges.
+#[test]
+fn earlier_on_expire_creates_a_row_that_a_scan_of_the_former_primary_has_skipped() {
+    check_skipped_target(&[(5, true)]);
 }
 
 #[test]
@@ -155,7 +228,7 @@ fn target_that_outlives_its_hold_is_not_created_again_beside_a_backlog() {
             .set_on_expire(&OnExpire::new().with_update("limits", "", [("count", -2)]));
         simulation.execute(0, &puts).unwrap();
         simulation.run_for(end + to_millis(20) - simulation.get_time());
-        assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new().with_start("196000")), 0);
+        assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 0);
         if changes_primary {
             move_primary(&mut simulation);
         }
@@ -170,10 +243,9 @@ fn move_primary(simulation: &mut Simulation) {
     simulation.migrate(PARTICIPANT, successor.unwrap());
 }
 
-/// A hold expires `hold_delay_ms` after the mass of rows, and its target 10 ms after them.
-#[test]
-fn on_expire_creates_a_row_that_a_scan_has_shown_as_absent() {
-    for (hold_delay_ms, changes_primary) in [(150, false), (5, false), (150, true), (5, true)] {
+/// In each of `cases`, a hold expires that many ms after the mass of rows, and its target 10 ms after them.
+fn check_skipped_target(cases: &[(u64, bool)]) {
+    for &(hold_delay_ms, changes_primary) in cases {
         let ((mut simulation, key, end), mut puts) = (create_expiring_rows(), Transaction::new());
         let (target, hold) = (("holds", &key, "190000x"), ("carts", &key));
         let ttl = end - simulation.get_time();
@@ -183,9 +255,7 @@ fn on_expire_creates_a_row_that_a_scan_has_shown_as_absent() {
             .set_on_expire(&OnExpire::new().with_update("holds", "190000x", [("count", 2)]));
         simulation.execute(0, &puts).unwrap();
         simulation.run_for(end + to_millis(20) - simulation.get_time());
-        // The other rows keep the sweep from reaching the hold.
-        let scan = Scan::new().with_start("188000").with_end("192000");
-        assert_eq!(count_scanned_rows(&mut simulation, &key, &scan), 0);
+        assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 0);
         if changes_primary {
             move_primary(&mut simulation);
         }
