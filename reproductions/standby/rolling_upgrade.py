@@ -1,6 +1,7 @@
 """Version 0.3.0 is upgraded one server at a time, rolled back, upgraded again and finalized under load.
 
-A continuous backup, a standby, a feed's consumer and a client of 0.3.0 run beside it. At the end the source, the
+A continuous backup, a standby, a feed's consumer and a client of 0.3.0 run beside it, and reads and exports are checked
+while the releases are mixed. At the end the source, the
 restored backup, the promoted standby and the feed must all hold exactly the committed orders.
 """
 
@@ -27,6 +28,7 @@ from harness import (
 CLUSTER_NAME = "5e1f09c3"
 OLD_BINARY = os.environ["STAMPEDE_82086D5"]
 WRITER_COUNT, ITEM_COUNT, INITIAL_STOCK = 8, 4, 10**6
+READ_LEVELS = ("strict", "snapshot", "stale")
 SERVER_ARGUMENTS = ["--memory-limit", "1GiB", "--shutdown-delay-ms", 0]
 
 
@@ -62,6 +64,11 @@ class Load:
             threading.Thread(target=self.run_writer, args=[index], daemon=True)
             for index in range(WRITER_COUNT)
         ]
+        self.read_counts = dict.fromkeys(READ_LEVELS, 0)
+        self.threads += [
+            threading.Thread(target=self.run_reader, args=[level], daemon=True)
+            for level in READ_LEVELS
+        ]
         for thread in self.threads:
             thread.start()
 
@@ -94,11 +101,41 @@ class Load:
             self.orders.append(order_id)
             time.sleep(0.01)
 
+    def run_reader(self, level):
+        """Each checkout takes two units, so a read sees an even number. Only a stale one may lack earlier checkouts."""
+        reads = [
+            {"op": "get", "table": "stock", "key": f"item-{index}", "sort_key": "east"}
+            for index in range(ITEM_COUNT)
+        ]
+        while self.is_running:
+            time.sleep(0.01)
+            min_count = 0 if level == "stale" else 2 * len(self.orders)
+            server_id = random.choice(self.cluster.server_ids)
+            try:
+                reply = self.cluster.fetch_json(
+                    "/v1/transactions", {"operations": reads, "consistency": level}, server_id
+                )
+            except (OSError, http.client.HTTPException):
+                continue
+            if reply["status"] == "committed":
+                sold_count = sum(
+                    INITIAL_STOCK - result["row"]["available"] for result in reply["results"]
+                )
+                if sold_count % 2 or sold_count < min_count:
+                    self.errors.append(f"a {level} read got {sold_count=} with {min_count=}")
+                self.read_counts[level] += 1
+
     def wait_for_commits(self):
-        count = len(self.orders) + 5 * WRITER_COUNT
-        assert (
-            wait_until(lambda: len(self.orders) >= count or self.errors, 30) and not self.errors
-        ), self.errors
+        """Waits for further checkouts, and for a read at each level."""
+        count, read_counts = len(self.orders) + 5 * WRITER_COUNT, dict(self.read_counts)
+
+        def has_progress():
+            has_reads = all(self.read_counts[level] > read_counts[level] for level in READ_LEVELS)
+            return len(self.orders) >= count and has_reads
+
+        assert wait_until(lambda: has_progress() or self.errors, 30) and not self.errors, (
+            self.errors
+        )
 
     def stop_writers(self):
         self.is_running = False
@@ -156,14 +193,18 @@ def audit_failures(cluster, name, failures):
     ]
 
 
-def audit_rows(cluster, name, expected_orders):
-    """Returns the differences between the rows of cluster and expected_orders."""
-    lines = map(json.loads, cluster.check_command("export", "--output", "-").splitlines())
+def audit_rows(cluster, name, expected_orders, binary=BINARY, is_under_load=False):
+    """Returns the differences between an export by binary and expected_orders. A load may add further orders."""
+    export = cluster.run_command("export", "--output", "-", binary=binary)
+    assert export.returncode == 0, f"{name}: {export.stderr[-800:]}"
+    lines = map(json.loads, export.stdout.splitlines())
     rows = {(line["table"], line["key"], line.get("sort_key", "")): line["row"] for line in lines}
     orders = {key: row for (table, key, _), row in rows.items() if table == "orders"}
     sold_counts = collections.Counter(item for row in orders.values() for item in row["items"])
     problems = [f"{name}: {len(orders)} orders instead of {len(expected_orders)}"] * (
-        set(orders) != set(expected_orders)
+        not set(expected_orders) <= set(orders)
+        if is_under_load
+        else set(orders) != set(expected_orders)
     )
     problems += [
         f"{name}: {key} is {row}" for key, row in orders.items() if row["warehouse"] != "east"
@@ -215,13 +256,13 @@ def main():
     copies, load, consumer = start_copies(OLD_BINARY), Load(source), Consumer()
     assert standby.wait_for_cut()
 
-    failures = {}
+    failures, problems = {}, []
 
     def record_failure():
         key = f"sold-out-{len(failures)}"
         failures[key] = send_sold_out_checkout(source, key, OLD_BINARY)
 
-    def replace_program(cluster, binary, signal_number=signal.SIGTERM):
+    def replace_program(cluster, binary, signal_number=signal.SIGTERM, is_finalized=False):
         cluster.binary = binary
         for server_id in cluster.server_ids:
             cluster.stop_servers(server_id, signal_number=signal_number)
@@ -230,6 +271,10 @@ def main():
             assert len(cluster.list_running_servers()) == 3, cluster.read_log(server_id)[-800:]
             load.wait_for_commits()
             consumer.read_page(source)
+            if cluster is source:
+                program = BINARY if is_finalized or server_id == 2 else OLD_BINARY
+                name = f"the export after the start of server {server_id}"
+                problems.extend(audit_rows(source, name, list(load.orders), program, True))
         record_failure()
 
     for binary, signal_number in [
@@ -250,10 +295,10 @@ def main():
         assert status["active_version"] == status["servers"][0]["versions"]["supported"]["max"]
     load.wait_for_commits()
     record_failure()
-    replace_program(source, BINARY)
+    replace_program(source, BINARY, is_finalized=True)
     load.stop_writers()
 
-    problems = audit_rows(source, "source", load.orders)
+    problems += audit_rows(source, "source", load.orders)
     for order_id in load.orders[:: len(load.orders) // 50]:
         reply = source.run_transaction(create_checkout(order_id), idempotency_key=order_id)
         problems += [f"the resend of {order_id} got {reply}"] * (not reply.get("replayed"))
