@@ -10,6 +10,7 @@
 - [A backup mixed two clusters](backups/backup-mixed-two-clusters.md)
 - [`backup` and `export` used no proxy](backups/backup-used-no-proxy.md)
 - [Backups, exports and table scans failed on slow links](backups/bulk-reads-on-slow-links.md)
+- [Backups failed where S3 answers an absent key with 403](backups/denied-read-of-an-absent-key.md)
 - [`backup` replaced a file that appeared while it ran](backups/output-replaced-without-overwrite.md)
 - [A refused second `restore` left partitions closed](backups/refused-restore-left-partitions-closed.md)
 - [Repeating an interrupted `restore` undid deletions](backups/repeated-restore-undid-deletes.md)
@@ -95,6 +96,7 @@
 - [A resigned primary was still followed](elections/resigned-primary-was-still-followed.md)
 - [A slow disk blocked every election that needed it](elections/slow-disk-blocks-elections.md)
 - [`restore` and `recover` took versions from the wall clock](elections/versions-from-the-wall-clock.md)
+- [On a slow network, voters deposed each winner](elections/voters-deposed-each-winner.md)
 
 ## feeds
 
@@ -174,6 +176,7 @@
 - [A reload installed a certificate that no client accepts](operation/reload-of-an-unusable-certificate.md)
 - [Another program on its former port blocked a moved server](operation/reused-port-blocked-a-moved-server.md)
 - [`status` hid failing checkouts, closed partitions and an unreachable server](operation/status-hid-failures.md)
+- [`status` and the dashboard misled beside fences, standbys and low rates](operation/status-misled-beside-fences-and-low-rates.md)
 - [The loss of all copies raised no example alert](operation/total-loss-raises-no-alert.md)
 - [Two servers ran with one id](operation/two-servers-with-one-id.md)
 - [Messages advised `recover` for a healthy cluster](operation/wrong-advice-to-recover.md)
@@ -295,11 +298,11 @@
 - [An image continued across a promotion](release-0.3.0/image-continued-across-a-promotion.md)
 - [The capability `import` could expire the UUIDs of the next day](release-0.3.0/import-expired-the-keys-of-a-day.md)
 - [`import` deleted holds, dropped their fields and lost their units](release-0.3.0/import-lost-holds.md)
-- [After an import, keys that the source committed were reported as `aborted`](release-0.3.0/import-reported-keys-of-its-source-as-aborted.md)
+- [After an import, keys that the source committed were reported as `aborted`](release-0.3.0/import-reported-keys-of-its-source-as-aborted.md) (superseded)
 - [Interactive transactions reported no failure, or a false one](release-0.3.0/interactive-failures-were-not-confirmed.md)
 - [A block that was unreadable at one start made every later start panic](release-0.3.0/intermittent-sector-hid-a-switch.md)
 - [An interrupted `transact` or `put` printed no key](release-0.3.0/interrupted-command-printed-no-key.md)
-- [An invalid interactive transaction reruns until its timeout (open)](release-0.3.0/invalid-choice-reruns-until-its-timeout.md)
+- [An invalid interactive transaction reruns until its timeout (open)](release-0.3.0/invalid-choice-reruns-until-its-timeout.md) (superseded)
 - [One `OutOfMemoryError` stopped all responses of a Java client](release-0.3.0/java-response-thread-died-without-heap.md)
 - [Java lost responses to a full executor, and deadlocked on a busy one](release-0.3.0/java-responses-needed-the-executor.md)
 - [A listing that lagged ended a restore early](release-0.3.0/lagging-listing-ended-a-restore-early.md)
@@ -325,7 +328,7 @@
 - [Node dropped conditions, keys and fields, and read a null age as 0](release-0.3.0/node-dropped-options-and-fields.md)
 - [A server on an old disk answered stale reads](release-0.3.0/old-disk-answered-stale-reads.md)
 - [A query of 0.1.0 without the scope was `aborted`](release-0.3.0/old-query-without-scope-was-aborted.md)
-- [An `on_expire` added to a row that a scan had reported as absent](release-0.3.0/on-expire-added-to-a-skipped-row.md)
+- [An `on_expire` added to a row that a scan had reported as absent](release-0.3.0/on-expire-added-to-a-skipped-row.md) (superseded)
 - [One transaction stored a row above 1 MiB, which broke every backup and stalled a feed](release-0.3.0/oversized-row-broke-backups.md)
 - [A panic on the reads of a stale attempt reached the caller](release-0.3.0/panic-on-stale-reads-reached-the-caller.md)
 - [A Go write that followed `<-ctx.Done()` was overwritten by a call with a child context](release-0.3.0/parent-context-ended-before-its-child.md)
@@ -342,7 +345,7 @@
 - [A reader starved writes with old priorities](release-0.3.0/reader-starved-writes-with-old-priorities.md)
 - [Reads locked healthy rows](release-0.3.0/reads-locked-healthy-rows.md)
 - [`/readyz` allowed a stop beside a primary's failed disk, or beside a cut link](release-0.3.0/ready-beside-a-failed-disk-or-link.md)
-- [A Go call with a live context was treated as cancelled](release-0.3.0/reassigned-go-parent-cancelled-a-live-call.md)
+- [A Go call with a live context was treated as cancelled](release-0.3.0/reassigned-go-parent-cancelled-a-live-call.md) (superseded)
 - [`recover` skipped its confirmation without a terminal](release-0.3.0/recover-skipped-its-confirmation.md)
 - [A recovered standby never followed again](release-0.3.0/recovered-standby-never-followed.md)
 - [A lossy recovery from a copy that precedes a fence or a forced unfence](release-0.3.0/recovery-from-before-a-fence.md)
@@ -379,7 +382,7 @@
 - [The tests that 0.3.0 changed](release-0.3.0/tests-changed-in-0.3.0.md)
 - [A client without `ca_file` sent its token in clear text](release-0.3.0/token-was-sent-without-tls.md)
 - [`stampede transact` dropped `key_retention_ms`](release-0.3.0/transact-dropped-the-key-retention.md)
-- [A transaction id answered for another principal's request](release-0.3.0/transaction-id-answered-for-another-request.md)
+- [A transaction id answered for another principal's request](release-0.3.0/transaction-id-answered-for-another-request.md) (superseded)
 - [Timeouts, failed connections and cancellations closed an idempotency key](release-0.3.0/transient-errors-closed-a-key.md)
 - [A truncated response of S3 failed a restore](release-0.3.0/truncated-response-failed-a-restore.md)
 - [Two restores of one backup gave a row the same new version for different values](release-0.3.0/two-cuts-shared-a-version.md)
@@ -390,7 +393,7 @@
 - [An upgrade changed `aborted` into `expired`](release-0.3.0/upgrade-changed-an-aborted-answer.md)
 - [The upgrade suspended the feeds of a cluster that 0.1.0 had ever restored](release-0.3.0/upgrade-suspended-a-feed.md)
 - [`import` blamed the encoding for a workbook](release-0.3.0/workbook-was-reported-as-a-wrong-encoding.md)
-- [The search for a Go context's ancestors never ended, or ended too early](release-0.3.0/wrapped-and-cyclic-contexts.md)
+- [The search for a Go context's ancestors never ended, or ended too early](release-0.3.0/wrapped-and-cyclic-contexts.md) (superseded)
 - [asyncio committed a write that was made after the function had returned](release-0.3.0/write-after-the-function-returned.md)
 - [Any writer could erase or forge the outcome of a key](release-0.3.0/writer-rewrote-the-row-of-a-key.md)
 

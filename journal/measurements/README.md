@@ -2,6 +2,7 @@
 
 `scripts/check_docs.py --write-indexes` generates this page.
 
+- [The sale on 64 machines, with the sequencer](64-machines-with-the-sequencer.md)
 - [Audit results of version 0.1.0](audit-results-0.1.0.md)
 - [The independent check of 0.2.0](audit-results-0.2.0.md)
 - [Runs of version 0.1.0 on separate machines](cluster-runs-0.1.0.md)
