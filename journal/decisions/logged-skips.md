@@ -15,7 +15,7 @@ primary lacked the ranges, and an export omitted a target that outlived its hold
 
 | Option | Result |
 |---|---|
-| Delete through the log, and skip nothing | Built in commit 4464e8c4, and removed by the commit that added this entry. It deleted the ranges and their special cases, but a scan waited for the deletions, at about 400,000 rows a second. 200,000 rows missed the tests' bound of 0.1 s in the simulator, and needed one of 0.5 s. [An earlier run](../bugs/budgets/simultaneous-expiry.md#a-scan-waited-for-the-deletions) of that design took 2.4 s for a million, against 0.5 s |
+| Delete through the log, and skip nothing | Built in commit 4464e8c4, and removed in 4571bd56. It deleted the ranges and their special cases, but a scan waited for the deletions, at about 400,000 rows a second. 200,000 rows missed the tests' bound of 0.1 s in the simulator, and needed one of 0.5 s. [An earlier run](../bugs/budgets/simultaneous-expiry.md#a-scan-waited-for-the-deletions) of that design took 2.4 s for a million, against 0.5 s |
 | Log each range | Not built. Ranges overlap after a change of primary, and every write of a row would have to split a replicated record |
 | Skip only rows that expire before the first overdue hold | Not built. Finding that hold behind a million rows needs a second expiry index, which every hold would pay for |
 | One clock for the partition | Built for 0.3.0 and removed: any scan or change of primary created 67,000 of 100,000 targets again, without a lifetime |
@@ -28,6 +28,10 @@ That covers more rows than were skipped, but each of them is overdue, and a `get
 
 A table scan runs one sweep before each page if a row is overdue. It returns the overdue rows that are left with `ttl_ms` 1, unless they are skipped, and so does an export. That removed the search for holds
 and the test of locks from each page. A first version let an export return skipped rows too, beside the transaction that had seen them as absent. `backup_settles_an_intent_that_has_skipped_rows` caught that.
+
+## Cost
+
+On real processes, a scan 0.2 s after the expiry of a million rows took 0.38 and 0.38 s, against 0.31 and 0.40 s with release 0.3.0, in alternating runs on three cores of a busy machine.
 
 ## Tests
 
