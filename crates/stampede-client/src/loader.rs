@@ -1,6 +1,10 @@
 //! Bulk loading.
+//!
+//! The client's limit for each server paces the batches by their size, so a slow server slows only its own.
+//! The bounds here limit the loader's memory.
 
 use std::mem;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashSet;
@@ -9,26 +13,23 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_OPERATION_COUNT;
 use stampede_protocol::result::read_get_result;
 use stampede_protocol::{Operation, RowRef, Transaction};
-use tokio::task::JoinSet;
+use tokio::sync::mpsc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Client, Failure, TransactionOptions};
+use crate::{Client, Failure, Status, StatusQuery, TransactionOptions};
 
 /// The bytes that the batches of all partitions may hold before they are sent.
 const BUFFER_BYTES: usize = 128 << 20;
 /// A worker executes a batch in one step, so a larger one would delay other transactions.
 const MAX_BATCH_BYTES: usize = 64 << 10;
-/// The bounds of the number of running batches.
-const MIN_WINDOW: usize = 4;
-const MAX_WINDOW: usize = 128;
-/// The window shrinks while batches take this much longer than the fastest one. Longer queues add
-/// no throughput, and delay other clients and the servers' heartbeats.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// The batches that may be sent, or wait for the limit of their server.
+const MAX_RUNNING_COUNT: usize = 128;
 /// Enough to cover the round trip when all rows go to one partition.
 const MAX_PARTITION_BATCH_COUNT: usize = 16;
-/// The time for which one batch is retried while its partition is unavailable or overloaded.
+/// A load fails once a batch has run for this long, and no other batch has committed meanwhile.
 pub const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The delay before a batch runs again doubles from the first of these to the second.
+const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
 
 /// Tests an operation against the stored row that it addresses.
 type RowCheck = fn(&Operation, RowRef) -> Result<(), Error>;
@@ -39,17 +40,15 @@ type RowCheck = fn(&Operation, RowRef) -> Result<(), Error>;
 /// whole is not atomic: after an error, any of the batches may have committed.
 #[derive(Debug)]
 pub struct Loader {
-    client: Client,
-    /// If set, batches read their rows instead of executing.
-    row_check: Option<RowCheck>,
+    executor: BatchExecutor,
     allows_oversized_rows: bool,
     /// Indexed by partition id.
     partitions: Vec<PartitionQueue>,
     batch_bytes: usize,
-    running: JoinSet<Result<CommittedBatch, Error>>,
-    /// The current limit of `running`.
-    window: usize,
-    min_latency: Duration,
+    running_count: usize,
+    result_sender: mpsc::UnboundedSender<Result<CommittedBatch, Error>>,
+    /// Dropping it ends the running batches.
+    result_receiver: mpsc::UnboundedReceiver<Result<CommittedBatch, Error>>,
     /// The rows of the running batches. Batches can commit in any order, so they share no row.
     running_row_hashes: FxHashSet<u64>,
     committed_count: u64,
@@ -67,22 +66,31 @@ struct PartitionQueue {
 struct CommittedBatch {
     partition_index: usize,
     row_hashes: Vec<u64>,
-    latency: Duration,
+}
+
+/// Runs the batches of one load.
+#[derive(Clone, Debug)]
+struct BatchExecutor {
+    client: Client,
+    /// If set, batches read their rows instead of executing.
+    row_check: Option<RowCheck>,
+    last_commit_time: Arc<Mutex<Instant>>,
 }
 
 impl Loader {
     /// Creates a loader once `client` has reached its cluster.
     pub async fn new(client: Client) -> Result<Self, Error> {
         let partition_count = usize::from(client.get_partition_count().await?);
+        let last_commit_time = Arc::new(Mutex::new(client.get_runtime().read_clock()));
+        let (result_sender, result_receiver) = mpsc::unbounded_channel();
         Ok(Self {
-            client,
-            row_check: None,
+            executor: BatchExecutor { client, row_check: None, last_commit_time },
             allows_oversized_rows: false,
             partitions: vec![PartitionQueue::default(); partition_count],
             batch_bytes: (BUFFER_BYTES / partition_count).min(MAX_BATCH_BYTES),
-            running: JoinSet::new(),
-            window: MIN_WINDOW,
-            min_latency: Duration::MAX,
+            running_count: 0,
+            result_sender,
+            result_receiver,
             running_row_hashes: FxHashSet::default(),
             committed_count: 0,
         })
@@ -91,7 +99,9 @@ impl Loader {
     /// Creates a loader that writes nothing. It reads the row of each operation, passes it to
     /// `row_check` if it exists, and reports an error of that function like one of a batch.
     pub async fn new_dry_run(client: Client, row_check: RowCheck) -> Result<Self, Error> {
-        Ok(Self { row_check: Some(row_check), ..Self::new(client).await? })
+        let mut loader = Self::new(client).await?;
+        loader.executor.row_check = Some(row_check);
+        Ok(loader)
     }
 
     /// Accepts the `put`s of rows that release 0.2.0 has stored above the limit. Each needs the capability `admin`.
@@ -135,7 +145,7 @@ impl Loader {
                 self.send_batch(index).await?;
             }
         }
-        while !self.running.is_empty() {
+        while self.running_count > 0 {
             self.join_batch().await?;
         }
         Ok(self.committed_count)
@@ -160,7 +170,7 @@ impl Loader {
 
     fn can_send_batch(&self, queue: &PartitionQueue) -> bool {
         let is_running = |hash| self.running_row_hashes.contains(hash);
-        self.running.len() < self.window
+        self.running_count < MAX_RUNNING_COUNT
             && queue.running_count < MAX_PARTITION_BATCH_COUNT
             && (queue.running_count == 0 || !queue.row_hashes.iter().any(is_running))
     }
@@ -175,24 +185,29 @@ impl Loader {
             (mem::take(&mut queue.batch), mem::take(&mut queue.row_hashes));
         batch.set_allow_oversized_rows(self.allows_oversized_rows && batch.has_oversized_row());
         self.running_row_hashes.extend(&row_hashes);
-        let (client, row_check) = (self.client.clone(), self.row_check);
-        self.running.spawn(async move {
-            let latency = execute_batch(&client, &batch, row_check).await?;
-            Ok(CommittedBatch { partition_index: index, row_hashes, latency })
-        });
+        self.running_count += 1;
+        let (executor, sender) = (self.executor.clone(), self.result_sender.clone());
+        self.executor.client.get_runtime().spawn_task(Box::pin(async move {
+            tokio::select! {
+                biased;
+                () = sender.closed() => {}
+                result = executor.execute_batch(&batch) => {
+                    let committed = CommittedBatch { partition_index: index, row_hashes };
+                    _ = sender.send(result.map(|()| committed));
+                }
+            }
+        }));
         Ok(())
     }
 
     async fn join_batch(&mut self) -> Result<(), Error> {
-        let Some(Ok(result)) = self.running.join_next().await else {
+        let result = if self.running_count > 0 { self.result_receiver.recv().await } else { None };
+        let Some(result) = result else {
             return Err(Error::new(ErrorCode::OutcomeUnknown, "an earlier batch did not finish"));
         };
-        let CommittedBatch { partition_index, row_hashes, latency } = result?;
+        self.running_count -= 1;
+        let CommittedBatch { partition_index, row_hashes } = result?;
         self.partitions[partition_index].running_count -= 1;
-        self.min_latency = self.min_latency.min(latency);
-        let is_queueing = latency > self.min_latency + TARGET_QUEUE_DELAY;
-        let window = if is_queueing { self.window - 1 } else { self.window + 1 };
-        self.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
         self.committed_count += row_hashes.len() as u64;
         for hash in &row_hashes {
             self.running_row_hashes.remove(hash);
@@ -201,45 +216,80 @@ impl Loader {
     }
 }
 
-/// Returns the time that `batch` took to commit.
-async fn execute_batch(
-    client: &Client,
-    batch: &Transaction,
-    row_check: Option<RowCheck>,
-) -> Result<Duration, Error> {
-    let start = Instant::now();
-    let options = TransactionOptions::default().with_timeout(BATCH_TIMEOUT);
-    let gets = row_check.map(|_| create_gets(batch));
-    loop {
-        match client.execute_with(gets.as_ref().unwrap_or(batch), &options).await {
-            Ok(commit) => {
-                if let Some(row_check) = row_check {
-                    check_rows(batch, &commit.results, row_check)
-                        .map_err(|failure| failure.error)?;
-                }
-                return Ok(start.elapsed());
-            }
-            Err(failure) if failure.is_retryable() && start.elapsed() < BATCH_TIMEOUT => {
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
+impl BatchExecutor {
+    /// Runs `batch` until it commits, or until the load has made no progress for [`BATCH_TIMEOUT`].
+    async fn execute_batch(&self, batch: &Transaction) -> Result<(), Error> {
+        let runtime = self.client.get_runtime();
+        let (start_time, mut retry_delay) = (runtime.read_clock(), RETRY_DELAYS.0);
+        let gets = self.row_check.map(|_| create_gets(batch));
+        let mut timeout = BATCH_TIMEOUT;
+        loop {
+            let options = TransactionOptions::default().with_timeout(timeout);
+            let failure =
+                match self.client.execute_with(gets.as_ref().unwrap_or(batch), &options).await {
+                    Ok(commit) => {
+                        if let Some(row_check) = self.row_check {
+                            check_rows(batch, &commit.results, row_check)
+                                .map_err(|failure| failure.error)?;
+                        }
+                        break;
+                    }
+                    Err(failure) => failure,
+                };
             // The rows that a batch reads or replaces count toward a limit, and only the server knows their size.
-            Err(failure)
-                if failure.error.code == ErrorCode::LimitExceeded
-                    && batch.get_operation_count() > 1 =>
-            {
-                let mut halves = [Transaction::new(), Transaction::new()];
-                let split_index = find_split_index(batch);
-                for (index, operation) in batch.iterate().enumerate() {
-                    halves[usize::from(index >= split_index)].push(&operation);
+            if failure.error.code == ErrorCode::LimitExceeded && batch.get_operation_count() > 1 {
+                return self.execute_halves(batch).await;
+            } else if failure.error.code == ErrorCode::OutcomeUnknown {
+                match self.settle_batch(&failure, start_time).await {
+                    Some(Status::Committed) => break,
+                    Some(Status::Aborted { .. }) => {}
+                    _ => return Err(failure.error),
                 }
-                for half in &mut halves {
-                    half.set_allow_oversized_rows(batch.allows_oversized_rows());
-                    Box::pin(execute_batch(client, half, row_check)).await?;
-                }
-                return Ok(start.elapsed());
+            } else if !failure.is_retryable() {
+                return Err(failure.error);
             }
-            Err(failure) => return Err(failure.error),
+            runtime.start_timer(retry_delay).await;
+            retry_delay = (2 * retry_delay).min(RETRY_DELAYS.1);
+            timeout = self.compute_remaining_time(start_time).ok_or(failure.error)?;
         }
+        *self.last_commit_time.lock().expect("no holder panics") = runtime.read_clock();
+        Ok(())
+    }
+
+    async fn execute_halves(&self, batch: &Transaction) -> Result<(), Error> {
+        let mut halves = [Transaction::new(), Transaction::new()];
+        let split_index = find_split_index(batch);
+        for (index, operation) in batch.iterate().enumerate() {
+            halves[usize::from(index >= split_index)].push(&operation);
+        }
+        for half in &mut halves {
+            half.set_allow_oversized_rows(batch.allows_oversized_rows());
+            Box::pin(self.execute_batch(half)).await?;
+        }
+        Ok(())
+    }
+
+    /// Queries the outcome of the batch that has ended with `failure`, while the load makes progress.
+    async fn settle_batch(&self, failure: &Failure, start_time: Instant) -> Option<Status> {
+        loop {
+            let query = StatusQuery::Id(failure.transaction_id?);
+            let timeout = self.compute_remaining_time(start_time)?;
+            match self.client.get_status_with(query, Some(timeout)).await {
+                Err(error) if error.code.is_retryable() => {
+                    self.client.get_runtime().start_timer(RETRY_DELAYS.0).await;
+                }
+                result => return result.ok(),
+            }
+        }
+    }
+
+    /// Returns the timeout of the next request of a batch from `start_time`, or `None` if the load must fail.
+    fn compute_remaining_time(&self, start_time: Instant) -> Option<Duration> {
+        let progress_time =
+            start_time.max(*self.last_commit_time.lock().expect("no holder panics"));
+        let elapsed = self.client.get_runtime().measure_elapsed(progress_time);
+        // A shorter request would time out, and hide the error that has delayed the batch.
+        BATCH_TIMEOUT.checked_sub(elapsed).filter(|&timeout| timeout >= RETRY_DELAYS.1)
     }
 }
 

@@ -8,6 +8,7 @@ mod response_times;
 mod round_trips;
 mod send_policy;
 mod send_queues;
+pub mod thresholds;
 
 pub use admission::AdmissionController;
 pub use coalescing::ResponseCoalescer;

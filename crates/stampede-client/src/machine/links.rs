@@ -14,7 +14,6 @@ mod server_clock;
 
 use std::time::Duration;
 
-use stampede_pacing::AdmissionController;
 use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::write_frame;
@@ -372,35 +371,11 @@ impl Links {
         }
     }
 
-    /// Returns whether the request window of the link `index` takes another transaction.
-    #[inline]
-    pub fn has_capacity(&mut self, index: LinkIndex) -> bool {
-        let link_count = self.links[index as usize].outstanding_count;
-        self.pacer.get_window(index).has_capacity(link_count)
-    }
-
-    /// Pings the link `index` at a low rate, because its full window sends no transaction that would.
+    /// Pings the link `index`, whose limit is reached, to learn whether the server has read its requests.
     pub fn ping_full_link(&mut self, index: LinkIndex, now: Timestamp) {
-        if self.is_responsive(index) && self.pacer.is_separate_ping_due(index, now) {
+        if !self.pacer.has_unanswered_ping(index) {
             self.send_control(index, PartitionId::NONE, RequestBody::Ping, now);
         }
-    }
-
-    /// Updates and returns the controller of the link `index`, whose backlog has `queue_delay`.
-    #[inline]
-    pub fn update_controller(
-        &mut self,
-        index: LinkIndex,
-        queue_delay: Duration,
-        now: Timestamp,
-    ) -> &mut AdmissionController {
-        let controller = &mut self.pacer.get_window(index).controller;
-        controller.update_state(
-            self.links[index as usize].outstanding_count as usize,
-            queue_delay,
-            now,
-        );
-        controller
     }
 
     /// Returns the direct link to the server of the link `index`.
@@ -482,10 +457,10 @@ impl Links {
         self.outstanding_count -= 1;
     }
 
-    /// Counts a new transaction, and measures the link's round trip if that is due.
+    /// Measures the link's round trip if the send policy needs that.
     #[inline]
-    pub fn count_transaction(&mut self, index: LinkIndex, now: Timestamp) {
-        if self.pacer.count_transaction(index, self.outstanding_count, now) {
+    pub fn sample_round_trip(&mut self, index: LinkIndex, now: Timestamp) {
+        if self.pacer.is_delay_ping_due(now) {
             self.send_control(index, PartitionId::NONE, RequestBody::Ping, now);
         }
     }
@@ -824,18 +799,5 @@ mod tests {
         links.handle_connected(0, Timestamp(1000));
         (64..200).for_each(|index| _ = links.acquire_link(index, Timestamp(1000)));
         assert!(!links.is_closed(64) && links.is_closed(65));
-    }
-
-    #[test]
-    fn slow_server_does_not_limit_the_requests_to_another() {
-        let (mut links, mut now) = (create_links(2), Timestamp(0));
-        (0..2).for_each(|index| links.handle_connected(index, now));
-        (0..200).for_each(|number| links.send_request(number % 2, PartitionId(0), &(), now));
-        while links.has_capacity(0) {
-            links.send_control(0, PartitionId::NONE, RequestBody::Ping, now);
-            now = now + Duration::from_millis(110);
-            links.handle_pong(0, now);
-        }
-        assert!(links.has_capacity(1));
     }
 }

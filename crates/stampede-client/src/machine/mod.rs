@@ -26,7 +26,7 @@ mod links;
 mod one_shot;
 mod pacer;
 mod probe;
-mod request_window;
+mod request_limit;
 mod requests;
 mod reservation;
 mod reserved_reads;

@@ -1,34 +1,25 @@
-//! Applies the send policy and the request windows to a client's links.
+//! Applies the send policy and the request limits to a client's links.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use stampede_pacing::thresholds::client::CONGESTION_PERIOD;
 use stampede_pacing::{ResponseTimes, SendConditions, SendPolicy, SendSettings, Urgency};
 use stampede_protocol::time::Timestamp;
 
-use super::request_window::RequestWindow;
+use super::request_limit::{Charge, ReleaseCause, RequestLimit, RunningClock};
 
-/// The shortest time between two pings of a link.
-const MIN_LINK_PING_INTERVAL: Duration = Duration::from_millis(40);
 /// The ping interval of any client while its response times suggest a queue in the network.
 const DELAY_PING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct LinkPace {
-    window: RequestWindow,
+    limit: RequestLimit,
     /// Of the unwritten output.
     urgency: Urgency,
     written_at: Timestamp,
     /// When each unanswered ping was sent, oldest first.
     ping_times: VecDeque<Timestamp>,
-    next_ping_at: Timestamp,
-}
-
-impl LinkPace {
-    #[inline]
-    fn has_overdue_ping(&self, now: Timestamp) -> bool {
-        self.ping_times.front().is_some_and(|&sent_at| self.window.is_ping_overdue(sent_at, now))
-    }
 }
 
 /// Decides when each link is written, and whether it takes another transaction.
@@ -36,6 +27,9 @@ impl LinkPace {
 pub(super) struct Pacer {
     /// Has an element for each link.
     links: Vec<LinkPace>,
+    clock: RunningClock,
+    /// The running time until which late pongs mark the network as congested.
+    congested_until: Duration,
     response_times: ResponseTimes,
     /// The longest round trip of a ping, which decays with each later one.
     peak_round_trip: Option<Duration>,
@@ -51,73 +45,79 @@ impl Pacer {
 
     /// Forgets the pings of the link `index`, whose connection has closed.
     pub fn clear_pings(&mut self, index: u32) {
-        self.links[index as usize].ping_times.clear();
+        let link = &mut self.links[index as usize];
+        link.ping_times.clear();
+        link.limit.clear_ping();
     }
 
-    /// Counts a new transaction on the link `index`, with which the client has `outstanding_count`
-    /// requests in flight. Returns whether a ping must accompany it.
+    /// Returns whether the limit of the link `index` permits another transaction.
     #[inline]
-    pub fn count_transaction(
+    pub fn has_capacity(&mut self, index: u32, now: Timestamp) -> bool {
+        self.links[index as usize].limit.has_capacity(self.clock.advance_to(now))
+    }
+
+    /// Counts a transaction of `byte_count` bytes in the limit of the link `index`.
+    #[inline]
+    pub fn charge_request(&mut self, index: u32, byte_count: usize, now: Timestamp) -> Charge {
+        self.links[index as usize].limit.charge_request(byte_count, self.clock.advance_to(now))
+    }
+
+    /// Ends a `charge` of the link `index`.
+    #[inline]
+    pub fn release_charge(
         &mut self,
         index: u32,
-        outstanding_count: u32,
+        charge: Charge,
+        cause: ReleaseCause,
         now: Timestamp,
-    ) -> bool {
-        if !self.links[index as usize].window.is_limited() {
-            self.check_pending_ping(index, now);
-        }
-        let link = &mut self.links[index as usize];
-        link.window.count_transaction();
-        let is_due = link.window.needs_ping(outstanding_count)
-            || (now >= self.next_delay_ping_at
-                && self.policy.is_active()
-                && self.response_times.compute_queueing_delay() > self.settings.tolerated_delay);
-        is_due && now >= link.next_ping_at
+    ) {
+        let running_time = self.clock.advance_to(now);
+        let is_congested = running_time < self.congested_until;
+        self.links[index as usize].limit.release_charge(charge, cause, is_congested, running_time);
     }
 
-    /// Returns whether the link `index` may take a ping that accompanies no transaction.
-    pub fn is_separate_ping_due(&self, index: u32, now: Timestamp) -> bool {
-        let link = &self.links[index as usize];
-        link.ping_times.is_empty() && now >= link.next_ping_at + MIN_LINK_PING_INTERVAL
+    /// Returns the time for which the client has run at `now`.
+    pub fn get_running_time(&mut self, now: Timestamp) -> Duration {
+        self.clock.advance_to(now)
+    }
+
+    /// Returns whether the send policy needs a sample of the round trip.
+    #[inline]
+    pub fn is_delay_ping_due(&self, now: Timestamp) -> bool {
+        now >= self.next_delay_ping_at
+            && self.policy.is_active()
+            && self.response_times.compute_queueing_delay() > self.settings.tolerated_delay
+    }
+
+    pub fn has_unanswered_ping(&self, index: u32) -> bool {
+        !self.links[index as usize].ping_times.is_empty()
     }
 
     pub fn record_ping(&mut self, index: u32, now: Timestamp) {
         let link = &mut self.links[index as usize];
+        if link.ping_times.is_empty() {
+            link.limit.record_ping(self.clock.advance_to(now));
+        }
         link.ping_times.push_back(now);
-        link.next_ping_at = now + MIN_LINK_PING_INTERVAL;
         self.next_delay_ping_at = now + DELAY_PING_INTERVAL;
     }
 
-    /// Tells the window of the link `index` if its oldest ping is overdue.
-    #[inline]
-    fn check_pending_ping(&mut self, index: u32, now: Timestamp) {
-        if self.links[index as usize].has_overdue_ping(now) {
-            let is_late = |link: &&LinkPace| link.window.is_limited() || link.has_overdue_ping(now);
-            let late_server_count = self.links.iter().filter(is_late).count();
-            self.get_window(index).record_overdue_ping(late_server_count);
-        }
-    }
-
     pub fn record_pong(&mut self, index: u32, now: Timestamp) {
-        self.check_pending_ping(index, now);
         let link = &mut self.links[index as usize];
+        let running_time = self.clock.advance_to(now);
+        if link.limit.record_pong(running_time) {
+            self.congested_until = running_time + CONGESTION_PERIOD;
+        }
         if let Some(sent_at) = link.ping_times.pop_front() {
-            link.window.record_pong(sent_at, now);
             let decayed_peak = self.peak_round_trip.map(|peak| peak * 7 / 8);
             self.peak_round_trip = decayed_peak.max(Some(now - sent_at));
         }
     }
 
-    /// Records the commit of a new transaction that was sent on the link `index` at `sent_at`.
+    /// Records the commit of a new transaction that was sent at `sent_at`.
     #[inline]
-    pub fn record_commit(&mut self, index: u32, sent_at: Timestamp, now: Timestamp) {
-        self.links[index as usize].window.record_commit(sent_at, now);
+    pub fn record_commit(&mut self, sent_at: Timestamp, now: Timestamp) {
         self.response_times.record_response(sent_at, now);
-    }
-
-    #[inline]
-    pub fn get_window(&mut self, index: u32) -> &mut RequestWindow {
-        &mut self.links[index as usize].window
     }
 
     #[inline]
@@ -137,6 +137,7 @@ impl Pacer {
 
     #[inline]
     pub fn record_turn(&mut self, now: Timestamp) {
+        self.clock.advance_to(now);
         // Response times include the waits for locks and disks, which fewer packets would not shorten.
         let max_delay = self.peak_round_trip.unwrap_or(Duration::MAX);
         let queueing_delay = self.response_times.compute_queueing_delay().min(max_delay);
@@ -163,18 +164,17 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::machine::request_window::MIN_MEASURED_COUNT;
 
     /// Returns how long output waits after a second of transactions that take 10 ms.
     fn measure_hold(round_trip: Duration) -> Duration {
         let (mut pacer, mut now) = (Pacer::default(), Timestamp(10_000));
         pacer.add_link();
-        pacer.record_commit(0, Timestamp(9500), now);
+        pacer.record_commit(Timestamp(9500), now);
         for _ in 0..4000 {
             now = now + Duration::from_micros(250);
             pacer.record_turn(now);
-            pacer.record_commit(0, Timestamp(now.0 - 10_000), now);
-            if pacer.count_transaction(0, 1, now) {
+            pacer.record_commit(Timestamp(now.0 - 10_000), now);
+            if pacer.is_delay_ping_due(now) {
                 pacer.record_ping(0, now);
                 pacer.record_pong(0, now + round_trip);
             }
@@ -187,25 +187,5 @@ mod tests {
     fn slow_responses_delay_output_only_if_pongs_are_slow_too() {
         assert_eq!(measure_hold(Duration::from_micros(100)), Duration::ZERO);
         assert!(measure_hold(Duration::from_millis(5)) > Duration::from_millis(5));
-    }
-
-    #[test]
-    fn quiet_link_is_not_limited_for_long_after_a_stall() {
-        let (mut pacer, mut now) = (Pacer::default(), Timestamp(0));
-        (0..64).for_each(|_| pacer.add_link());
-        while pacer.get_window(0).has_capacity(MIN_MEASURED_COUNT) {
-            pacer.record_ping(0, now);
-            now = now + Duration::from_millis(110);
-            pacer.record_pong(0, now);
-        }
-        for number in 0..15_000 {
-            now = now + Duration::from_micros(100);
-            let index = if number % 101 == 0 { 0 } else { 1 + number % 63 };
-            if pacer.count_transaction(index, 1000, now) {
-                pacer.record_ping(index, now);
-                pacer.record_pong(index, now + Duration::from_millis(15));
-            }
-        }
-        assert!(!pacer.get_window(0).is_limited());
     }
 }

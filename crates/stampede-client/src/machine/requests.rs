@@ -12,6 +12,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::Priority;
 
 use super::links::LinkIndex;
+use super::request_limit::Charge;
 use crate::outcome::Target;
 
 const SLOT_BITS: u32 = 24;
@@ -127,6 +128,10 @@ pub(super) struct PendingRequest<C> {
     pub is_for_follower: bool,
     /// When the last copy was sent.
     pub sent_at: Timestamp,
+    /// What the sent copy counts in the limit of its link.
+    pub charge: Charge,
+    /// Whether it waits for that limit.
+    pub is_in_backlog: bool,
     /// The number of copies that were withdrawn from a suspected link.
     pub stall_count: u8,
     /// Why the previous attempt failed.
@@ -136,7 +141,7 @@ pub(super) struct PendingRequest<C> {
 }
 
 impl<C> PendingRequest<C> {
-    /// Returns whether the request starts work, and so counts in the request windows. Any other
+    /// Returns whether the request starts work, and so may wait for the limit of its link. Any other
     /// request ends a reservation or learns an outcome, and never waits.
     #[inline]
     pub fn is_new_transaction(&self) -> bool {
@@ -227,6 +232,8 @@ impl<C> RequestTable<C> {
             needs_primary: false,
             is_for_follower: false,
             sent_at: Timestamp(0),
+            charge: Charge::default(),
+            is_in_backlog: false,
             stall_count: 0,
             last_error: None,
             body: Vec::new(),
@@ -280,7 +287,7 @@ impl<C> RequestTable<C> {
     #[inline]
     pub fn set_state(&mut self, slot: Slot, state: State) -> RequestId {
         let request = &mut self.slots[slot];
-        request.state = state;
+        (request.state, request.is_in_backlog) = (state, false);
         request.serial = request.serial.checked_add(1).unwrap_or(1);
         RequestId(u64::from(request.serial) << SLOT_BITS | slot as u64)
     }

@@ -5,6 +5,7 @@ mod calls;
 mod cancellation;
 mod catch_up;
 mod checkpoints;
+mod client_limit;
 mod clocks;
 mod commit_recovery;
 mod comparison;

@@ -11,6 +11,7 @@ use stampede_protocol::transaction::{Execute, QueriedId, Reserve, TransactionReq
 use super::{Answer, Executor};
 use crate::machine::forwarding::FORWARDING_TIMEOUT;
 use crate::machine::links::{Availability, LinkIndex};
+use crate::machine::request_limit::ReleaseCause;
 use crate::machine::requests::{History, Kind, RequestId, Slot, State};
 use crate::outcome::Target;
 
@@ -55,14 +56,6 @@ impl<C> Executor<C> {
     pub(super) fn dispatch_request(&mut self, slot: Slot) {
         let routing = self.route_request(slot);
         self.apply_routing(slot, routing);
-    }
-
-    /// Like [`Self::dispatch_request`], for a request that has waited for a request window.
-    pub(super) fn dispatch_admitted_request(&mut self, slot: Slot) {
-        match self.route_request(slot) {
-            Routing::Send(link) => self.send_request(slot, link),
-            routing => self.apply_routing(slot, routing),
-        }
     }
 
     #[inline]
@@ -231,7 +224,12 @@ impl<C> Executor<C> {
         if self.requests[slot].session.reservation.is_some() {
             self.router.links.pacer.expedite_output(link);
         } else if self.requests[slot].is_new_transaction() {
-            self.router.links.count_transaction(link, self.now);
+            self.router.links.sample_round_trip(link, self.now);
+        }
+        let request = &mut self.requests[slot];
+        if matches!(request.kind, Kind::Read | Kind::Write) {
+            request.charge =
+                self.router.links.pacer.charge_request(link, request.body.len(), self.now);
         }
         let mut request_id = self.requests.set_state(slot, State::Sent(link));
         request_id.0 |= self.select_forwarding_flag(slot, link);
@@ -392,10 +390,19 @@ impl<C> Executor<C> {
 
     /// Makes a sent request unsent. A response to the copy that was sent is ignored from now on.
     pub(super) fn withdraw_request(&mut self, slot: Slot) -> RequestId {
-        if let State::Sent(link) = self.requests[slot].state {
-            self.router.links.release_request(link);
-        }
+        self.release_link(slot);
         self.requests.set_state(slot, State::Unsent)
+    }
+
+    /// Stops counting the request on the link on which it was sent, if any.
+    #[inline]
+    pub(super) fn release_link(&mut self, slot: Slot) {
+        let request = &mut self.requests[slot];
+        if let State::Sent(link) = request.state {
+            self.router.links.release_request(link);
+            let charge = std::mem::take(&mut request.charge);
+            self.router.links.pacer.release_charge(link, charge, ReleaseCause::Withdrawn, self.now);
+        }
     }
 }
 

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
+use stampede_pacing::thresholds::client::BACKLOG_TURN_INTERVAL;
 use stampede_protocol::client_secret::ClientSecret;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::ServerIdentity;
@@ -47,8 +48,6 @@ const TIMEOUT_RESOLUTION: Duration = Duration::from_millis(2);
 const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The period at which unsent requests are tried again without a routing event.
 const WAITING_INTERVAL: Duration = Duration::from_millis(2);
-/// The longest time between two checks for transactions that have waited too long in a backlog.
-const BACKLOG_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How a request ended.
 #[derive(Debug)]
@@ -121,7 +120,7 @@ pub(super) struct Executor<C> {
     waiting: BTreeMap<WaitKey, VecDeque<RequestId>>,
     waiting_count: usize,
     next_waiting_pass_at: Timestamp,
-    /// The transactions that wait for each full request window.
+    /// The transactions that wait for the limit of each link.
     backlogs: BTreeMap<LinkIndex, Backlog>,
     /// The requests in backoff.
     delayed: BinaryHeap<Reverse<(Timestamp, RequestId)>>,
@@ -300,6 +299,9 @@ impl<C> Executor<C> {
         if self.needs_resend_pass {
             self.resend_stalled_requests();
         }
+        if !self.backlogs.is_empty() {
+            self.dispatch_backlogs();
+        }
         if self.now >= self.get_request_deadline() {
             for slot in self.requests.collect_expired(self.now) {
                 self.handle_request_timeout(slot);
@@ -307,9 +309,6 @@ impl<C> Executor<C> {
         }
         if self.abandoned_writes.has_resumed_waiters() {
             self.resume_waiters();
-        }
-        if !self.backlogs.is_empty() {
-            self.dispatch_backlogs();
         }
         while let Some(&Reverse((time, id))) = self.delayed.peek()
             && time <= self.now
@@ -339,7 +338,7 @@ impl<C> Executor<C> {
         }
         let mut deadline = self.router.links.get_deadline(self.now);
         if !self.backlogs.is_empty() {
-            deadline = deadline.min(self.now + BACKLOG_INTERVAL);
+            deadline = deadline.min(self.now + BACKLOG_TURN_INTERVAL);
         }
         if self.requests.get_request_count() > 0 {
             deadline = deadline.min(self.get_request_deadline());
@@ -353,6 +352,9 @@ impl<C> Executor<C> {
     /// Ends a request that is unsent at its cutoff, or unanswered at its deadline.
     fn handle_request_timeout(&mut self, slot: Slot) {
         let request = &self.requests[slot];
+        if request.is_in_backlog {
+            return self.refuse_waiting_transaction(slot);
+        }
         // Only a flagged request has an earlier timeout than its cutoff.
         if self.now < request.session.cutoff {
             return self.handle_forwarding_timeout(slot);
@@ -416,10 +418,8 @@ impl<C> Executor<C> {
 
     #[inline]
     fn complete_request_at(&mut self, slot: Slot, answer: Answer, timestamp: CommitTimestamp) {
+        self.release_link(slot);
         let request = &self.requests[slot];
-        if let State::Sent(link) = request.state {
-            self.router.links.release_request(link);
-        }
         match (request.kind, request.id) {
             (Kind::Write, Some(id)) => self.ids.release_id(id),
             (Kind::PreparedWrite, Some(id)) => self.prepared_ids.release_id(id),
@@ -501,8 +501,7 @@ mod tests {
             .router
             .links
             .add_link(Some(stampede_protocol::id::ServerId(1)), "db1:7400".to_owned());
-        let backlog = executor.backlogs.entry(link).or_default();
-        backlog.push_back((RequestId(1), Timestamp(0)));
+        executor.backlogs.insert(link, Backlog::new(Duration::ZERO));
         executor.forget_cluster(&Error::new(ErrorCode::ClusterChanged, "another cluster"));
         executor.handle_timeouts();
         assert_eq!(executor.get_deadline(), Timestamp::NEVER);

@@ -23,6 +23,7 @@ use stampede_protocol::transaction::{DeclineReason, TransactionResponse};
 use super::{Answer, Executor};
 use crate::machine::interactive::is_contended_check;
 use crate::machine::links::{CONTROL_REQUEST_ID, ConnectionId, LinkIndex};
+use crate::machine::request_limit::ReleaseCause;
 use crate::machine::requests::{History, Kind, RequestId, Slot, State};
 use crate::outcome::Target;
 
@@ -50,6 +51,9 @@ impl<C> Executor<C> {
                 if request_link != link {
                     self.router.links.record_forwarded_response(request_link);
                 }
+                let charge = std::mem::take(&mut self.requests[slot].charge);
+                let cause = find_release_cause(&body);
+                self.router.links.pacer.release_charge(request_link, charge, cause, self.now);
                 self.handle_response(slot, request_link, frame, body, timestamp);
             }
         }
@@ -155,7 +159,7 @@ impl<C> Executor<C> {
             (_, ResponseBody::Transaction(TransactionResponse::Committed { results })) => {
                 let request = &self.requests[slot];
                 if request.is_new_transaction() {
-                    self.router.links.pacer.record_commit(link, request.sent_at, self.now);
+                    self.router.links.pacer.record_commit(request.sent_at, self.now);
                 }
                 self.handle_commit(slot, results, timestamp);
             }
@@ -311,6 +315,19 @@ fn decode_response(frame: Frame<'_>) -> Result<(Response<'_>, CommitTimestamp), 
     };
     let body = ResponseBody::Transaction(TransactionResponse::Committed { results });
     Ok((Response { request_id, body }, timestamp))
+}
+
+#[inline]
+fn find_release_cause(body: &ResponseBody) -> ReleaseCause {
+    match body {
+        ResponseBody::Refused(error)
+        | ResponseBody::Transaction(TransactionResponse::Aborted(error))
+            if error.code == ErrorCode::Overloaded =>
+        {
+            ReleaseCause::Refused
+        }
+        _ => ReleaseCause::Answered,
+    }
 }
 
 /// Returns whether `body` sends a call to `target` elsewhere, instead of answering it.

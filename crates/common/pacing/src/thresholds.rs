@@ -1,0 +1,97 @@
+//! The thresholds of the policies that react to load. `docs/load-control.md` describes each policy.
+
+use std::time::Duration;
+
+/// The longest wait in a queue during a lasting overload. A shorter one never causes a refusal.
+pub const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns the longest wait in a queue at any other time, which leaves a third of `timeout` for running the request.
+#[inline]
+pub fn compute_max_queue_delay(timeout: Duration) -> Duration {
+    timeout - timeout / 3
+}
+
+/// When a queue of a server counts as overloaded.
+pub mod overload {
+    use super::Duration;
+
+    /// A shorter queue delay is no backlog.
+    pub const MIN_BACKLOG_DELAY: Duration = Duration::from_millis(20);
+    /// The shortest interval over which the load is measured. A load is lasting once two in a row have it.
+    pub const LOAD_INTERVAL: Duration = Duration::from_millis(150);
+    /// The time constant with which the capacity decays to the current rate of completions.
+    pub const CAPACITY_DECAY_TIME: Duration = Duration::from_secs(10);
+}
+
+/// How much work a worker starts.
+pub mod scheduler {
+    use super::Duration;
+
+    /// The cost of a request is its size in bytes plus this.
+    pub const REQUEST_BASE_COST: usize = 128;
+    /// A turn starts as much as the worker has recently started in this time. It answers no ping during a turn.
+    pub const TARGET_TURN_TIME: Duration = Duration::from_millis(20);
+    /// The cost that every turn may start, about 16 small requests.
+    pub const MIN_TURN_COST: usize = 3 << 10;
+    /// The time constant of the moving average of the starts.
+    pub const START_RATE_DECAY_TIME: Duration = Duration::from_millis(100);
+    /// For this long after it was saturated, a worker starts at most [`PACING_FACTOR`] times its recent rate.
+    pub const PACING_PERIOD: Duration = Duration::from_secs(1);
+    /// See [`PACING_PERIOD`].
+    pub const PACING_FACTOR: f32 = 1.5;
+    /// A turn that reads input of this age starts only [`MIN_TURN_COST`], so that the worker reads its sockets.
+    pub const MAX_INPUT_DELAY: Duration = Duration::from_millis(200);
+    /// The requests that may always await a quorum or votes.
+    pub const MIN_WAITING_COUNT: usize = 128;
+    /// A worker that is not saturated does not count this many that await votes, which may be those of a failed server.
+    pub const EXEMPT_TASK_COUNT: usize = 4096;
+    /// More may wait while the mean wait is below their remaining timeout divided by this.
+    pub const WAIT_TIMEOUT_DIVISOR: u32 = 8;
+    /// The lower bound of that quotient.
+    pub const MIN_WAIT_TIME: Duration = Duration::from_millis(80);
+    /// Above this cost of all queued requests, a flow may hold only an equal share of it.
+    pub const MAX_QUEUED_COST: usize = 64 << 20;
+}
+
+/// The `Prepare`s that a worker has outstanding for contended partitions.
+pub mod contention {
+    use super::Duration;
+
+    /// How long a partition counts as contended after it has queued a `Prepare`.
+    pub const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
+    /// The `Prepare`s that may always be outstanding.
+    pub const MIN_PREPARE_COUNT: usize = 512;
+    /// More may be outstanding while there are this many votes for each `Prepare` that waits or is wounded.
+    pub const VOTES_PER_CONFLICT: isize = 8;
+}
+
+/// A client's limit on the requests in flight to one server, and its backlog.
+pub mod client {
+    use super::Duration;
+
+    /// The cost that may always be in flight.
+    pub const MIN_LIMIT: u32 = 16;
+    /// A request costs 1, and 1 more for each multiple of this size.
+    pub const BYTES_PER_COST: usize = 4 << 10;
+    /// An answer raises the limit by this multiple of its request's cost.
+    pub const ANSWER_WEIGHT: u32 = 2;
+    /// The time constant with which the limit decays. With the weight above, the limit settles at what the
+    /// server answers in twice this time.
+    pub const LIMIT_DECAY_TIME: Duration = Duration::from_millis(250);
+    /// A slower answer is late.
+    pub const MAX_RESPONSE_TIME: Duration = Duration::from_millis(500);
+    /// A late answer lowers the limit by this multiple. So it falls to its floor once a fifth of the answers are late.
+    pub const LATE_ANSWER_WEIGHT: u32 = 8;
+    /// The refusals within this time halve the limit once.
+    pub const MIN_HALVING_INTERVAL: Duration = Duration::from_millis(100);
+    /// The longest round trip of a pong that shows that the network holds no queue.
+    pub const MAX_PROMPT_ROUND_TRIP: Duration = Duration::from_millis(50);
+    /// How long the network counts as congested after a link has had only later pongs for [`MAX_RESPONSE_TIME`].
+    pub const CONGESTION_PERIOD: Duration = Duration::from_secs(1);
+    /// A client with a backlog runs a turn at least this often. Twice this between two turns is a pause.
+    pub const BACKLOG_TURN_INTERVAL: Duration = Duration::from_millis(10);
+    /// The interval at which the length of a backlog is sampled.
+    pub const BACKLOG_INTERVAL: Duration = Duration::from_millis(500);
+    /// A backlog that has grown at a level rate of service in this many consecutive intervals shows a lasting overload.
+    pub const LASTING_GROWTH_COUNT: u32 = 3;
+}
