@@ -43,7 +43,8 @@ pub use random::{
 };
 pub use server::{DiskCondition, DiskDamage, DiskSnapshot};
 pub use simulation::sale_latency::{
-    RequestReport, SaleExperiment, SaleLatency, ScaleProfile, ScaleReport, ServerReport,
+    OverloadReport, RequestReport, SaleExperiment, SaleLatency, ScaleProfile, ScaleReport,
+    ServerReport,
 };
 pub use simulation::{Direction, LIVENESS_TIMEOUT, Simulation, Ticket};
 pub use workload::WorkloadOptions;

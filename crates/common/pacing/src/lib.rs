@@ -2,16 +2,16 @@
 //!
 //! Nothing here performs I/O or reads a clock. See `journal/decisions/send-policy.md`.
 
-mod admission;
 mod coalescing;
+mod overload;
 mod response_times;
 mod round_trips;
 mod send_policy;
 mod send_queues;
 pub mod thresholds;
 
-pub use admission::AdmissionController;
 pub use coalescing::ResponseCoalescer;
+pub use overload::OverloadDetector;
 pub use response_times::ResponseTimes;
 pub use round_trips::RoundTrips;
 pub use send_policy::{SendConditions, SendPolicy, SendSettings, Urgency};

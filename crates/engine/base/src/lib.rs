@@ -30,7 +30,7 @@ pub use lifetime_clock::{LifetimeClock, RateSample};
 pub use memory_share::MemoryShare;
 pub use pressure::{LogPressure, Pressure, Resources};
 pub use settings::{SendSettings, Settings, SettingsError, TurnBudgets};
-pub use stampede_pacing::AdmissionController;
+pub use stampede_pacing::{OverloadDetector, thresholds};
 pub use transaction_metrics::{KindLatencies, Trace, TransactionMetrics, TransactionTotals};
 pub use turn::Turn;
 

@@ -15,7 +15,6 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{DiskCondition, Options, Simulation, Verdict};
 
-use crate::majority::assert_for_most_seeds;
 use crate::support::*;
 
 /// What the clients saw of some load.
@@ -225,32 +224,17 @@ fn overloaded_worker_queues_requests_that_are_newer_than_its_turn() {
 }
 
 #[test]
-fn busy_worker_allows_for_the_network_delay_in_its_limit() {
-    check_goodput_with_network_delay(1, 2);
-}
-
-/// The limit takes about a second to settle, which is a small part of this run.
-#[test]
-fn busy_worker_allows_for_the_network_delay_in_its_steady_state_limit() {
-    assert_for_most_seeds(1..6, |seed| {
-        let gain = check_goodput_with_network_delay(seed, 8);
-        (gain > 1.05).then_some(()).ok_or(format!("the gain is {gain}"))
-    });
-}
-
-/// Expects 99.5% of the capacity from workers that know the network delay. Returns their gain over others.
-fn check_goodput_with_network_delay(seed: u64, duration_s: u64) -> f64 {
-    let [unaware, aware] = [0, 40].map(|delay_ms| {
+fn saturated_worker_commits_at_its_capacity_when_round_trips_are_long() {
+    for (seed, duration_s) in [(1, 2), (1, 8), (2, 8), (3, 8)] {
         let mut options = Options { worker_counts: vec![1; 3], ..Options::new(seed, 3) };
         (options.cpu.commit_cost, options.network.latency) = (to_millis(1), to_millis(20));
-        let mut simulation = create_cluster(options);
-        for server in simulation.list_servers() {
-            simulation.set_network_delay(server, to_millis(delay_ms));
-        }
-        offer_load(&mut simulation, 4000, duration_s).committed_count
-    });
-    assert!(1000 * aware >= 995 * 3000 * duration_s, "{aware} commits in {duration_s} s");
-    aware as f64 / unaware as f64
+        let commit_count =
+            offer_load(&mut create_cluster(options), 4000, duration_s).committed_count;
+        assert!(
+            1000 * commit_count >= 995 * 3000 * duration_s,
+            "{commit_count} commits in {duration_s} s with seed {seed}"
+        );
+    }
 }
 
 #[test]

@@ -27,6 +27,7 @@ mod majority;
 mod metadata_requests;
 mod migration;
 mod outcomes;
+mod overload;
 mod packet_cost;
 mod partial_partitions;
 mod placement;

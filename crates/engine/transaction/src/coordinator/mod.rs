@@ -25,7 +25,7 @@ mod window;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_base::{Pressure, Turn};
+use stampede_base::Turn;
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::Execution;
 use stampede_protocol::Consistency;
@@ -558,15 +558,15 @@ impl Coordinator {
             pending.resend_commits(context, true);
         }
         if let Attempt::Running(task) = &attempts.slots[job.slot]
-            && task.has_outlasted_deferral(&attempts.window.controller, context.now)
+            && task.has_outlasted_deferral(&attempts.window.detector, context.now)
         {
-            attempts.window.controller.record_refusal();
+            attempts.window.detector.record_refusal();
             return attempts.advance_task(context, job.slot, Task::refuse_transaction);
         }
         if let Attempt::Running(task) = &attempts.slots[job.slot]
             && matches!(job.kind, JobKind::StartAttempt)
         {
-            attempts.window.controller.count_start(task.votes.get_voters().len());
+            attempts.window.detector.count_start(task.votes.get_voters().len());
         }
         attempts.advance_task(context, job.slot, |task, context| match job.kind {
             JobKind::CheckAttempt => task.check_timeouts(context, results),
@@ -594,7 +594,7 @@ impl Coordinator {
                 Attempt::Running(task) => {
                     task.phase != Phase::Deferred && now - task.start_time >= checked_age
                         || now >= task.deadline
-                        || task.has_outlasted_deferral(&self.attempts.window.controller, now)
+                        || task.has_outlasted_deferral(&self.attempts.window.detector, now)
                 }
                 Attempt::Decided(pending) => pending.timer.is_due(now, retry_interval),
             };
@@ -612,9 +612,9 @@ impl Coordinator {
         stampede_base::shrink_buffer(&mut self.results);
     }
 
-    /// Adapts the [window] to the load of the worker, once in each tick.
-    pub fn adapt_window(&mut self, pressure: &Pressure, now: Timestamp) {
-        self.attempts.window.update_limit(pressure, now);
+    /// Adapts the [window], once in each tick.
+    pub fn adapt_window(&mut self, now: Timestamp) {
+        self.attempts.window.update_limit(now);
     }
 
     /// Draws the home's token, reads the decisions of earlier primaries, and sends them again.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_base::{AdmissionController, Trace};
+use stampede_base::{OverloadDetector, Trace};
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::Execution;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
@@ -165,10 +165,10 @@ impl Task {
         (self.phase, self.is_blocked, self.stalled_participant) = (Phase::Deferred, true, None);
     }
 
-    /// Returns whether the task has been deferred for longer than `controller` permits.
-    pub fn has_outlasted_deferral(&self, controller: &AdmissionController, now: Timestamp) -> bool {
+    /// Returns whether the task has been deferred for longer than `detector` permits.
+    pub fn has_outlasted_deferral(&self, detector: &OverloadDetector, now: Timestamp) -> bool {
         self.phase == Phase::Deferred
-            && controller.is_overdue(now - self.start_time, self.deadline - self.start_time, true)
+            && detector.is_overdue(now - self.start_time, self.deadline - self.start_time, true)
     }
 
     /// Ends a deferred task as `overloaded`.

@@ -5,13 +5,18 @@
 //! commits that would end it. So the backlog waits at its home, where it holds and sends nothing.
 //!
 //! Only its plan shows whether a request is contended, so this queue follows that of the worker's
-//! scheduler. It has the same controller, and the cost of a task is its participant count. The window
-//! also halves while waiting causes more messages than voting does.
+//! scheduler. It refuses work by the same rule, and the cost of a task is its participant count.
+//!
+//! The window has a fixed size while `Prepare`s often wait. It grows while they rarely do, because tasks that
+//! only await distant votes delay nobody.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stampede_base::{AdmissionController, Pressure};
+use stampede_base::OverloadDetector;
+use stampede_base::thresholds::contention::{
+    CONTENTION_PERIOD, MIN_PREPARE_COUNT, VOTES_PER_CONFLICT,
+};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
@@ -26,24 +31,14 @@ use crate::context::{Context, Policies};
 use crate::job::{Job, JobKind};
 use crate::slots::Slot;
 
-/// The outstanding `Prepare`s below which no task is deferred.
-const MIN_LIMIT: usize = 512;
-/// On a saturated worker, the window is the controller's limit divided by this. That limit suits whole requests.
-/// A `Prepare` holds locks, and one that waits for as long causes inquiries and wounds.
-const SATURATED_LIMIT_DIVISOR: usize = 4;
-/// A wound counts as this many messages, because it can repeat a `Prepare` and its replication.
-const WOUND_WEIGHT: isize = 8;
-/// How long a partition counts as contended after it has queued a `Prepare`.
-const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
-
 #[derive(Default)]
 pub(super) struct PrepareWindow {
-    pub controller: AdmissionController,
+    pub detector: OverloadDetector,
     /// The participants that the running [contended tasks](super::task::Task::is_contended) have sent a `Prepare`.
     pub prepare_count: usize,
     /// The `prepare_count` from which those tasks are deferred.
     limit: usize,
-    /// The yes votes since the limit was last adapted, less the messages that waiting has caused.
+    /// The yes votes since the limit was last adapted, less [`VOTES_PER_CONFLICT`] for each wait and wound.
     vote_surplus: isize,
     /// When each contended partition stops counting as such.
     contention_deadlines: FxHashMap<PartitionId, Timestamp>,
@@ -56,10 +51,9 @@ impl PrepareWindow {
     pub fn record_message(&mut self, partition: PartitionId, body: &CommitBody, now: Timestamp) {
         match body {
             CommitBody::Prepared { .. } => self.vote_surplus += 1,
-            CommitBody::Inquire(_) => self.vote_surplus -= 1,
-            CommitBody::Wound(_) => self.vote_surplus -= WOUND_WEIGHT,
+            CommitBody::Wound(_) => self.vote_surplus -= VOTES_PER_CONFLICT,
             CommitBody::Queued { is_stalled: false } => {
-                self.vote_surplus -= 1;
+                self.vote_surplus -= VOTES_PER_CONFLICT;
                 self.contention_deadlines.insert(partition, now + CONTENTION_PERIOD);
             }
             _ => {}
@@ -67,23 +61,13 @@ impl PrepareWindow {
     }
 
     /// Adapts the limit, once in each tick.
-    pub fn update_limit(&mut self, pressure: &Pressure, now: Timestamp) {
+    pub fn update_limit(&mut self, now: Timestamp) {
         let queue_delay = now - self.deferred_jobs.get_oldest_arrival().unwrap_or(now);
-        self.controller.limit_sample_duration(self.prepare_count, now);
-        self.controller.update_state(self.prepare_count, queue_delay, now);
-        let limit = if std::mem::take(&mut self.vote_surplus) >= 0 {
-            self.prepare_count * 5 / 4
-        } else {
-            self.limit / 2
-        };
-        // Additions and reads share their locks in groups, so with time to spare more of them commit faster.
-        self.limit = if pressure.compute_idle_share() == 0.0 {
-            limit.min(
-                self.controller.compute_limit(0.0, pressure.network_delay)
-                    / SATURATED_LIMIT_DIVISOR,
-            )
-        } else {
-            limit
+        self.detector.update_state(self.prepare_count, queue_delay, true, now);
+        self.limit = match std::mem::take(&mut self.vote_surplus) {
+            ..0 => self.limit / 2,
+            0 => self.limit,
+            1.. => self.prepare_count * 5 / 4,
         };
     }
 
@@ -103,13 +87,13 @@ impl PrepareWindow {
         votes: &Votes,
     ) -> Result<bool, Error> {
         let (cost, job_count) = (votes.get_voters().len(), self.deferred_jobs.get_job_count());
-        self.controller.count_arrival(cost);
-        self.controller.record_timeout(Duration::from_millis(execute.timeout_ms.into()));
+        self.detector.count_arrival(cost);
+        self.detector.record_timeout(Duration::from_millis(execute.timeout_ms.into()));
         if job_count == 0 && !self.is_full() {
-            self.controller.count_start(cost);
+            self.detector.count_start(cost);
             Ok(false)
-        } else if self.controller.is_excess(job_count * cost) {
-            self.controller.record_refusal();
+        } else if self.detector.is_excess(job_count * cost) {
+            self.detector.record_refusal();
             Err(create_overload_error(context, CONTENTION_MESSAGE))
         } else {
             let job =
@@ -130,6 +114,6 @@ impl PrepareWindow {
 
     #[inline]
     fn is_full(&self) -> bool {
-        self.prepare_count >= self.limit.max(MIN_LIMIT)
+        self.prepare_count >= self.limit.max(MIN_PREPARE_COUNT)
     }
 }

@@ -1,17 +1,20 @@
 //! The scheduler of a worker: it starts, queues or refuses each request of a client.
 //!
-//! Work that starts finishes in a few round trips, however much is offered. The excess waits here,
-//! where it holds no lock and no timer. See `journal/decisions/one-scheduler.md`.
+//! Two [limits] decide how much starts, in units of cost. The excess waits here, where it holds no lock and
+//! no timer, and an [`OverloadDetector`] decides when it is refused.
+//! See `journal/decisions/one-scheduler.md`.
 
 pub(super) mod access;
 pub(super) mod class;
+mod limits;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use stampede_base::{AdmissionController, ByteQueue};
+use stampede_base::thresholds::scheduler::{MAX_INPUT_DELAY, MAX_QUEUED_COST, REQUEST_BASE_COST};
+use stampede_base::{ByteQueue, OverloadDetector};
 use stampede_protocol::client::{Request, Response, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::Frame;
@@ -20,35 +23,20 @@ use stampede_protocol::time::Timestamp;
 use stampede_transport::RequestSource;
 
 use self::class::{Class, HotPartitions, MetadataBudgets, MetadataKind, classify_request};
+pub(super) use self::limits::WaitingWork;
+use self::limits::{TurnBudget, WaitLimit};
 use super::throttle::OutputThrottle;
 use crate::{ClientHandle, Destination, Environment};
 
-/// The lowest limit on the requests in flight.
-const MIN_IN_FLIGHT_COUNT: usize = 32;
-/// The same for an idle worker, whose completion rate shows its load and not its capacity.
-const IDLE_IN_FLIGHT_COUNT: f32 = 256.0;
-/// An idle worker does not count this many transactions that wait for other partitions. They take none of
-/// its time, and those for a failed server would otherwise fill the limit.
-const IDLE_TASK_COUNT: f32 = 4096.0;
-/// A turn starts the requests that complete in this time, because a worker answers no ping during a
-/// turn.
-const TARGET_TURN_TIME: Duration = Duration::from_millis(20);
-/// Input that has waited this long in a socket is read before more requests start. The windows of the
-/// clients keep the delay far below it.
-const MAX_INPUT_DELAY: Duration = Duration::from_millis(200);
 /// The requests that leave the queue at once, so that they execute while they are in the cache. An overload
 /// refuses nothing of a flow within its share of that many.
 const MAX_DEQUEUED_COUNT: usize = 128;
 /// How often all flows are visited, to find the oldest request and to refuse the overdue ones.
 const SCAN_INTERVAL: Duration = Duration::from_millis(4);
-/// Above this cost of all queued requests, a flow may hold only an equal share of it.
-const MAX_QUEUED_COST: usize = 64 << 20;
-/// The cost of a request is its size in bytes plus this.
-const REQUEST_BASE_COST: usize = 128;
 /// The cost that a flow may start in one round of the deficit round robin.
 const QUANTUM_COST: isize = 512;
 
-/// The unit of fairness: the requests of one connection and class.
+/// The unit of fairness: the requests of one connection and class. Each flow gets an equal share of the cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct FlowKey {
     /// Comes first, so the flows that need no room in the limit precede all others.
@@ -84,26 +72,21 @@ impl QueuedRequest {
         self.timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()))
     }
 
-    fn is_overdue(
-        &self,
-        controller: &AdmissionController,
-        is_sheddable: bool,
-        now: Timestamp,
-    ) -> bool {
+    fn is_overdue(&self, detector: &OverloadDetector, is_sheddable: bool, now: Timestamp) -> bool {
         self.get_timeout().is_some_and(|timeout| {
-            controller.is_overdue(now - self.arrival_time, timeout, is_sheddable)
+            detector.is_overdue(now - self.arrival_time, timeout, is_sheddable)
         })
     }
 }
 
 pub(super) struct RequestScheduler {
-    controller: AdmissionController,
-    /// How many more requests may start before the next [`Self::update_limit`].
-    free_count: usize,
-    /// How many more requests may start in this turn.
-    turn_free_count: usize,
-    /// Whether this turn has read a request that had waited for [`MAX_INPUT_DELAY`] in its socket.
-    is_input_delayed: bool,
+    detector: OverloadDetector,
+    turn_budget: TurnBudget,
+    wait_limit: WaitLimit,
+    /// The size of the last [`WaitingWork`].
+    waiting_count: usize,
+    /// Whether the worker has no CPU time to spare.
+    is_saturated: bool,
     /// No flow is empty.
     flows: BTreeMap<FlowKey, Flow>,
     /// Indexed by [`FlowKey::is_limited`].
@@ -127,10 +110,11 @@ impl Default for RequestScheduler {
     fn default() -> Self {
         let error = Error::new(ErrorCode::Overloaded, "the server is overloaded");
         Self {
-            controller: AdmissionController::default(),
-            free_count: MIN_IN_FLIGHT_COUNT,
-            turn_free_count: 0,
-            is_input_delayed: false,
+            detector: OverloadDetector::default(),
+            turn_budget: TurnBudget::default(),
+            wait_limit: WaitLimit::default(),
+            waiting_count: 0,
+            is_saturated: false,
             flows: BTreeMap::new(),
             last_served_flows: [None; 2],
             next_scan_time: Timestamp(0),
@@ -166,10 +150,9 @@ impl RequestScheduler {
 
     /// Renews the budget of a turn.
     #[inline]
-    pub fn begin_turn(&mut self) {
-        self.turn_free_count =
-            self.controller.compute_completed_cost(TARGET_TURN_TIME).max(MIN_IN_FLIGHT_COUNT / 2);
-        self.is_input_delayed = false;
+    pub fn begin_turn(&mut self, environment: &Environment) {
+        self.is_saturated = environment.turn.pressure.compute_idle_share() == 0.0;
+        self.turn_budget.begin_turn(self.is_saturated, self.waiting_count, environment.turn.now);
     }
 
     /// Returns whether the request in `frame` may start now. Otherwise it has been queued or refused.
@@ -180,13 +163,15 @@ impl RequestScheduler {
         frame: Frame<'_>,
         environment: &mut Environment,
     ) -> bool {
+        // In a socket, a request cannot be refused in time, and a ping looks lost.
         if environment.turn.now > source.arrival_time + MAX_INPUT_DELAY {
-            (self.is_input_delayed, self.free_count) = (true, 0);
+            self.turn_budget.shorten_turn();
         }
-        // While there is room, counting every request is cheaper than decoding it.
-        if self.count_startable_requests() > 0 && self.queued_cost == 0 {
-            self.controller.count_arrival(1);
-            self.count_starts(1);
+        let cost = frame.bytes.len() + REQUEST_BASE_COST;
+        // While there is capacity, counting every request is cheaper than decoding it.
+        if self.has_capacity() && self.queued_cost == 0 {
+            self.detector.count_arrival(cost);
+            self.count_starts(1, cost);
             return true;
         }
         let Ok(request) = frame.decode::<Request>() else { return true };
@@ -200,8 +185,8 @@ impl RequestScheduler {
         let RequestSource { client, arrival_time } = source;
         let (request_id, partition) = (request.request_id, frame.partition);
         let request = QueuedRequest { request_id, partition, arrival_time, timeout_ms };
-        self.controller.count_arrival(1);
-        self.controller.record_timeout(request.get_timeout().unwrap_or_default());
+        self.detector.count_arrival(cost);
+        self.detector.record_timeout(request.get_timeout().unwrap_or_default());
         self.enqueue_request(FlowKey::new(client, class), request, frame.bytes, environment);
         false
     }
@@ -249,15 +234,15 @@ impl RequestScheduler {
         let is_excess = match key.class {
             Class::Ordinary | Class::Hot => {
                 let is_sheddable = length * flow_count > MAX_DEQUEUED_COUNT;
-                is_sheddable && self.controller.is_excess(length * flow_count)
-                    || request.is_overdue(&self.controller, is_sheddable, now)
+                is_sheddable && self.detector.is_excess(flow_cost * flow_count)
+                    || request.is_overdue(&self.detector, is_sheddable, now)
             }
             Class::Metadata(kind) => kind.is_excess(length * flow_count, environment),
             Class::Settlement | Class::Throttled => false,
         };
         if is_excess || self.queued_cost.min(flow_cost * flow_count) >= MAX_QUEUED_COST {
             self.shed_count += 1;
-            self.controller.record_refusal();
+            self.detector.record_refusal();
             return send_refusal(&mut self.refusal, key.client, request, environment);
         }
         let flow = self.flows.entry(key).or_default();
@@ -266,31 +251,14 @@ impl RequestScheduler {
         self.deadline = now;
     }
 
-    /// Sets how many requests may start, given that `response_count` wait for replication and
-    /// `task_count` for other partitions.
+    /// Sets how many requests may join `work`.
     #[inline]
-    pub fn update_limit(
-        &mut self,
-        response_count: usize,
-        task_count: usize,
-        environment: &Environment,
-    ) {
-        let in_flight_count = response_count + task_count;
-        let (now, pressure) = (environment.turn.now, &environment.turn.pressure);
-        self.controller.update_state(in_flight_count, self.queue_delay, now);
-        // Reading comes first. In a socket, a request cannot be refused in time and a ping looks lost.
-        // But a worker that only read would commit nothing, and late pongs make the clients send less.
-        let limit = if self.is_input_delayed {
-            MIN_IN_FLIGHT_COUNT
-        } else {
-            let idle_share = pressure.compute_idle_share();
-            let slack = if self.controller.is_overloaded() { 0.0 } else { idle_share };
-            let min_count = MIN_IN_FLIGHT_COUNT.max((IDLE_IN_FLIGHT_COUNT * slack) as usize);
-            let exempt_count = task_count.min((IDLE_TASK_COUNT * slack) as usize);
-            self.controller.compute_limit(idle_share, pressure.network_delay).max(min_count)
-                + exempt_count
-        };
-        self.free_count = limit.saturating_sub(in_flight_count);
+    pub fn update_limit(&mut self, work: WaitingWork, now: Timestamp) {
+        self.waiting_count = work.count_requests();
+        let running_cost = self.waiting_count * REQUEST_BASE_COST;
+        self.detector.update_state(running_cost, self.queue_delay, self.is_saturated, now);
+        let remaining_timeout = self.detector.get_timeout().saturating_sub(self.queue_delay);
+        self.wait_limit.update_limit(work, remaining_timeout, self.is_saturated, now);
     }
 
     /// Refuses the overdue requests, and returns as many others as may start, taking the flows in turn.
@@ -308,7 +276,7 @@ impl RequestScheduler {
         for is_limited in [false, true] {
             let max_length = started.get_length() + MAX_DEQUEUED_COUNT;
             while started.get_length() < max_length
-                && (!is_limited || self.count_startable_requests() > 0)
+                && (!is_limited || self.has_capacity())
                 && let Some(key) = self.find_next_flow(is_limited, now)
             {
                 self.last_served_flows[usize::from(is_limited)] = Some(key);
@@ -319,8 +287,11 @@ impl RequestScheduler {
         self.deadline =
             deferred_flows.map(|&key| self.get_ready_time(key)).min().unwrap_or(Timestamp::NEVER);
         if self.flows.last_key_value().is_some_and(|(key, _)| key.is_limited) {
-            self.deadline =
-                if self.free_count > 0 { now } else { self.deadline.min(self.next_scan_time) };
+            self.deadline = if self.wait_limit.get_free_count() > 0 {
+                self.deadline.min(self.turn_budget.get_ready_time(now))
+            } else {
+                self.deadline.min(self.next_scan_time)
+            };
         } else {
             self.queue_delay = Duration::ZERO;
         }
@@ -340,7 +311,7 @@ impl RequestScheduler {
         self.flows.retain(|key, flow| {
             let is_sheddable = flow.requests.get_length() * flow_count > MAX_DEQUEUED_COUNT;
             flow.requests.drain_while(
-                |request| request.is_overdue(&self.controller, is_sheddable, now),
+                |request| request.is_overdue(&self.detector, is_sheddable, now),
                 |request, bytes| {
                     self.queued_cost -= bytes.len() + REQUEST_BASE_COST;
                     self.shed_count += 1;
@@ -353,7 +324,7 @@ impl RequestScheduler {
             !flow.requests.is_empty()
         });
         if self.shed_count > shed_count {
-            self.controller.record_refusal();
+            self.detector.record_refusal();
         }
     }
 
@@ -379,10 +350,11 @@ impl RequestScheduler {
         let max_count = match key.class {
             Class::Metadata(_) => 1,
             Class::Throttled => usize::MAX,
-            _ => self.count_startable_requests(),
+            _ => self.wait_limit.get_free_count(),
         };
         let flow = self.flows.get_mut(&key).expect("key is that of a flow");
         let (deficit, count) = (Cell::new(flow.deficit.min(0) + QUANTUM_COST), Cell::new(0));
+        let initial_cost = self.queued_cost;
         flow.requests.drain_while(
             |_| deficit.get() > 0 && count.get() < max_count,
             |_, bytes| {
@@ -402,7 +374,7 @@ impl RequestScheduler {
                 self.metadata_budgets.charge_request(kind, environment)
             }
             Class::Metadata(_) | Class::Throttled => {}
-            _ => self.count_starts(count.get()),
+            _ => self.count_starts(count.get(), initial_cost - self.queued_cost),
         }
     }
 
@@ -419,15 +391,15 @@ impl RequestScheduler {
     }
 
     #[inline]
-    fn count_startable_requests(&self) -> usize {
-        self.free_count.min(self.turn_free_count)
+    fn has_capacity(&self) -> bool {
+        !self.turn_budget.is_exhausted() && self.wait_limit.get_free_count() > 0
     }
 
     #[inline]
-    fn count_starts(&mut self, request_count: usize) {
-        self.free_count -= request_count;
-        self.turn_free_count -= request_count;
-        self.controller.count_start(request_count);
+    fn count_starts(&mut self, request_count: usize, cost: usize) {
+        self.turn_budget.charge_cost(cost);
+        self.wait_limit.count_starts(request_count);
+        self.detector.count_start(cost);
     }
 }
 

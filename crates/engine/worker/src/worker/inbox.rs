@@ -14,6 +14,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_transport::{LocalAction, LocalFrames, RequestSource};
 
 use super::Worker;
+use super::admission::WaitingWork;
 use super::admission::class::Class;
 use super::forwarding::handle_forwarding_message;
 use super::test_version::is_test_frame;
@@ -152,11 +153,11 @@ impl Worker {
     /// Starts as many of the queued requests as have room, now that the partitions are flushed.
     #[inline]
     pub(super) fn admit_queued_requests(&mut self) {
-        self.admission.update_limit(
-            self.partitions.get_in_flight_count(),
-            self.engine.get_active_task_count(),
-            &self.environment,
-        );
+        let work = WaitingWork {
+            output_count: self.partitions.get_in_flight_count(),
+            task_count: self.engine.get_active_task_count(),
+        };
+        self.admission.update_limit(work, self.environment.turn.now);
         if self.admission.is_empty() {
             return;
         }

@@ -134,7 +134,7 @@ impl Worker {
         let unstable_bytes = self.environment.replication.get_unstable_bytes();
         self.environment.turn.pressure =
             Pressure { queue_delay, network_delay, unstable_bytes, ..pressure };
-        self.admission.begin_turn();
+        self.admission.begin_turn(&self.environment);
         self.cuts.record_turn(pause, pressure.busy_fraction);
         self.engine.begin_turn(now);
         if self.replay.take().is_some() {
@@ -203,8 +203,7 @@ impl Worker {
         }
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
         self.discard_unused_clock_agreement();
-        let turn = &self.environment.turn;
-        self.engine.check_timeouts(turn.start_time, &turn.pressure);
+        self.engine.check_timeouts(self.environment.turn.start_time);
         let shutdown_deadline = self.advance_shutdown();
         let Environment { turn, view, outbox, .. } = &mut self.environment;
         view.limits.expire_notices(turn.now);

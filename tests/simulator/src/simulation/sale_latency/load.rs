@@ -40,7 +40,8 @@ pub(super) struct LoadGenerator {
     /// Replaces the level of the reads of the mix.
     pub read_consistency: Option<Consistency>,
     mix: SaleMix,
-    rate: f64,
+    /// Transactions per second.
+    pub rate: f64,
     encoder: RequestEncoder,
     orders: OrderLog,
     rng: SmallRng,

@@ -1,6 +1,7 @@
 //! The latency of a sale on a network in which packets cost time.
 
 mod load;
+mod overload;
 mod profile;
 mod report;
 
@@ -14,6 +15,7 @@ use stampede_workload::sale::rows::{RowBuilder, Tables, format_item_key};
 use stampede_workload::sale::{Mix, Population, SaleFeatures, SaleMix, UNLIMITED_STOCK};
 
 use self::load::{Arrival, LoadGenerator};
+pub use self::overload::OverloadReport;
 pub use self::profile::ScaleProfile;
 pub use self::report::{RequestReport, ScaleReport, ServerReport};
 use crate::message::Node;
