@@ -35,10 +35,6 @@ pub mod scheduler {
     pub const MIN_TURN_COST: usize = 3 << 10;
     /// The time constant of the moving average of the starts.
     pub const START_RATE_DECAY_TIME: Duration = Duration::from_millis(100);
-    /// For this long after it was saturated, a worker starts at most [`PACING_FACTOR`] times its recent rate.
-    pub const PACING_PERIOD: Duration = Duration::from_secs(1);
-    /// See [`PACING_PERIOD`].
-    pub const PACING_FACTOR: f32 = 1.5;
     /// A turn that reads input of this age starts only [`MIN_TURN_COST`], so that the worker reads its sockets.
     pub const MAX_INPUT_DELAY: Duration = Duration::from_millis(200);
     /// The requests that may always await a quorum or votes.

@@ -83,10 +83,6 @@ pub(super) struct RequestScheduler {
     detector: OverloadDetector,
     turn_budget: TurnBudget,
     wait_limit: WaitLimit,
-    /// The size of the last [`WaitingWork`].
-    waiting_count: usize,
-    /// Whether the worker has no CPU time to spare.
-    is_saturated: bool,
     /// No flow is empty.
     flows: BTreeMap<FlowKey, Flow>,
     /// Indexed by [`FlowKey::is_limited`].
@@ -113,8 +109,6 @@ impl Default for RequestScheduler {
             detector: OverloadDetector::default(),
             turn_budget: TurnBudget::default(),
             wait_limit: WaitLimit::default(),
-            waiting_count: 0,
-            is_saturated: false,
             flows: BTreeMap::new(),
             last_served_flows: [None; 2],
             next_scan_time: Timestamp(0),
@@ -150,9 +144,8 @@ impl RequestScheduler {
 
     /// Renews the budget of a turn.
     #[inline]
-    pub fn begin_turn(&mut self, environment: &Environment) {
-        self.is_saturated = environment.turn.pressure.compute_idle_share() == 0.0;
-        self.turn_budget.begin_turn(self.is_saturated, self.waiting_count, environment.turn.now);
+    pub fn begin_turn(&mut self, now: Timestamp) {
+        self.turn_budget.begin_turn(now);
     }
 
     /// Returns whether the request in `frame` may start now. Otherwise it has been queued or refused.
@@ -253,12 +246,13 @@ impl RequestScheduler {
 
     /// Sets how many requests may join `work`.
     #[inline]
-    pub fn update_limit(&mut self, work: WaitingWork, now: Timestamp) {
-        self.waiting_count = work.count_requests();
-        let running_cost = self.waiting_count * REQUEST_BASE_COST;
-        self.detector.update_state(running_cost, self.queue_delay, self.is_saturated, now);
+    pub fn update_limit(&mut self, work: WaitingWork, environment: &Environment) {
+        let now = environment.turn.now;
+        let is_saturated = environment.turn.pressure.compute_idle_share() == 0.0;
+        let running_cost = work.count_requests() * REQUEST_BASE_COST;
+        self.detector.update_state(running_cost, self.queue_delay, is_saturated, now);
         let remaining_timeout = self.detector.get_timeout().saturating_sub(self.queue_delay);
-        self.wait_limit.update_limit(work, remaining_timeout, self.is_saturated, now);
+        self.wait_limit.update_limit(work, remaining_timeout, is_saturated, now);
     }
 
     /// Refuses the overdue requests, and returns as many others as may start, taking the flows in turn.
@@ -288,7 +282,7 @@ impl RequestScheduler {
             deferred_flows.map(|&key| self.get_ready_time(key)).min().unwrap_or(Timestamp::NEVER);
         if self.flows.last_key_value().is_some_and(|(key, _)| key.is_limited) {
             self.deadline = if self.wait_limit.get_free_count() > 0 {
-                self.deadline.min(self.turn_budget.get_ready_time(now))
+                now
             } else {
                 self.deadline.min(self.next_scan_time)
             };

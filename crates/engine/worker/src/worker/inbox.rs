@@ -157,7 +157,7 @@ impl Worker {
             output_count: self.partitions.get_in_flight_count(),
             task_count: self.engine.get_active_task_count(),
         };
-        self.admission.update_limit(work, self.environment.turn.now);
+        self.admission.update_limit(work, &self.environment);
         if self.admission.is_empty() {
             return;
         }

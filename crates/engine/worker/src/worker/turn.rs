@@ -134,7 +134,7 @@ impl Worker {
         let unstable_bytes = self.environment.replication.get_unstable_bytes();
         self.environment.turn.pressure =
             Pressure { queue_delay, network_delay, unstable_bytes, ..pressure };
-        self.admission.begin_turn(&self.environment);
+        self.admission.begin_turn(now);
         self.cuts.record_turn(pause, pressure.busy_fraction);
         self.engine.begin_turn(now);
         if self.replay.take().is_some() {

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use stampede_base::thresholds::scheduler::{
-    EXEMPT_TASK_COUNT, MIN_TURN_COST, MIN_WAIT_TIME, MIN_WAITING_COUNT, PACING_FACTOR,
-    PACING_PERIOD, START_RATE_DECAY_TIME, TARGET_TURN_TIME, WAIT_TIMEOUT_DIVISOR,
+    EXEMPT_TASK_COUNT, MIN_TURN_COST, MIN_WAIT_TIME, MIN_WAITING_COUNT, START_RATE_DECAY_TIME,
+    TARGET_TURN_TIME, WAIT_TIMEOUT_DIVISOR,
 };
 use stampede_protocol::time::Timestamp;
 
@@ -15,37 +15,24 @@ use stampede_protocol::time::Timestamp;
 ///
 /// A turn first finishes the work that has started, so the turns of a saturated worker grow longer. Its budget holds
 /// at most what it has recently started in [`TARGET_TURN_TIME`], which makes them converge to that length.
-///
-/// Much of a request's CPU time falls in later turns. So a worker that has recently been saturated is *paced*: its
-/// budget refills only with time. It would otherwise start its whole queue during one long turn of a peer, and its
-/// own next turn would be longer still. The budget of any other worker is full in each turn.
+/// The turns of a worker with time to spare are shorter, and do not use their budgets.
 #[derive(Default)]
 pub(super) struct TurnBudget {
     turn_start: Timestamp,
     /// The cost that has started, with exponential decay over [`START_RATE_DECAY_TIME`].
     started_cost: f32,
-    paced_until: Timestamp,
-    is_paced: bool,
     /// The last requests of a turn may make it negative.
     remaining_cost: f32,
 }
 
 impl TurnBudget {
-    /// Refills the budget of a worker that has `waiting_count` unfinished requests.
     #[inline]
-    pub fn begin_turn(&mut self, is_saturated: bool, waiting_count: usize, now: Timestamp) {
+    pub fn begin_turn(&mut self, now: Timestamp) {
         let elapsed = now - std::mem::replace(&mut self.turn_start, now);
         self.started_cost /= 1.0 + elapsed.div_duration_f32(START_RATE_DECAY_TIME);
-        if is_saturated {
-            self.paced_until = now + PACING_PERIOD;
-        }
-        self.is_paced = now < self.paced_until && waiting_count >= MIN_WAITING_COUNT;
         let turn_cost =
             self.started_cost * TARGET_TURN_TIME.div_duration_f32(START_RATE_DECAY_TIME);
-        let max_cost = turn_cost.max(MIN_TURN_COST as f32);
-        let refill_cost = PACING_FACTOR * max_cost * elapsed.div_duration_f32(TARGET_TURN_TIME);
-        self.remaining_cost =
-            if self.is_paced { max_cost.min(self.remaining_cost + refill_cost) } else { max_cost };
+        self.remaining_cost = turn_cost.max(MIN_TURN_COST as f32);
     }
 
     /// Lets the rest of the turn start at most [`MIN_TURN_COST`].
@@ -56,11 +43,6 @@ impl TurnBudget {
     #[inline]
     pub fn is_exhausted(&self) -> bool {
         self.remaining_cost <= 0.0
-    }
-
-    /// Returns the time from which another turn can start a request.
-    pub fn get_ready_time(&self, now: Timestamp) -> Timestamp {
-        if self.is_paced && self.is_exhausted() { now + TARGET_TURN_TIME / 20 } else { now }
     }
 
     #[inline]
