@@ -12,7 +12,7 @@
 //!
 //! Requests that wait inside the server, for a lock or a disk, must not delay the others. A client at its limit
 //! therefore pings the server. A prompt pong shows that the earlier requests have left the network, and they stop
-//! counting. Late pongs lower no limit. Half a second of them marks the network as congested, for all servers, because
+//! counting. Until the next answer they also add to the limit, so it doubles while the server holds all of them. Late pongs lower no limit. Half a second of them marks the network as congested, for all servers, because
 //! a transaction also loads the links of its participants.
 //!
 //! All times are on the client's [`RunningClock`]. See `journal/decisions/one-client-limit.md`.
@@ -72,6 +72,8 @@ pub(super) enum ReleaseCause {
 pub(super) struct RequestLimit {
     /// The limit minus [`MIN_LIMIT`].
     credit: f32,
+    /// The cost that prompt pongs have released since the last request ended.
+    released_cost: u32,
     decayed_at: Duration,
     next_halving_time: Duration,
     /// The cost of the requests that have neither an answer nor a later prompt pong.
@@ -96,7 +98,7 @@ impl RequestLimit {
             let elapsed = running_time - std::mem::replace(&mut self.decayed_at, running_time);
             self.credit *= (-elapsed.div_duration_f32(LIMIT_DECAY_TIME)).exp();
         }
-        self.in_flight_cost < MIN_LIMIT + self.credit as u32
+        self.in_flight_cost < MIN_LIMIT + self.credit as u32 + self.released_cost
     }
 
     /// Counts a request of `byte_count` bytes, until [`Self::release_charge`].
@@ -121,6 +123,7 @@ impl RequestLimit {
         if cost == 0 {
             return;
         }
+        self.released_cost = 0;
         if ping_number >= self.first_unconfirmed_number {
             self.in_flight_cost -= cost;
             self.cost_after_ping -= if ping_number == self.next_ping_number { cost } else { 0 };
@@ -157,6 +160,7 @@ impl RequestLimit {
         self.late_pong_time =
             if is_late { self.late_pong_time + round_trip } else { Duration::ZERO };
         if !is_late && running_time >= self.next_release_time {
+            self.released_cost += self.in_flight_cost - self.cost_after_ping;
             self.in_flight_cost = self.cost_after_ping;
             self.first_unconfirmed_number = self.next_ping_number;
         }

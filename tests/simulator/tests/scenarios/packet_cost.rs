@@ -87,13 +87,13 @@ fn goodput_holds_when_the_network_is_overloaded() {
 
 #[test]
 fn clients_refuse_the_excess_of_an_overloaded_network_early() {
-    let sale = SaleExperiment { rate: 6500.0, duration_ms: 2500, ..BANDWIDTH_LIMITED_SALE };
+    let sale = SaleExperiment { rate: 6500.0, duration_ms: 3000, ..BANDWIDTH_LIMITED_SALE };
     assert_for_most_seeds(1..6, |seed| {
         let result = sale.measure_latency(&mut Simulation::new(sale.create_options(seed)));
         // No request queues for more than two thirds of the timeout.
         let max_p50 = Duration::from_secs(5) * 2 / 3;
-        assert!(result.failed_count > 9000 && result.p50 < max_p50, "seed {seed}: {result:?}");
-        let is_early = result.failed_count > 12_500 && result.p50 < Duration::from_millis(500);
+        assert!(result.failed_count > 10_800 && result.p50 < max_p50, "seed {seed}: {result:?}");
+        let is_early = result.failed_count > 15_000 && result.p50 < Duration::from_millis(500);
         is_early.then_some(()).ok_or(format!("{result:?}"))
     });
 }
