@@ -71,7 +71,9 @@ pub mod client {
     pub const BYTES_PER_COST: usize = 4 << 10;
     /// An answer raises the limit by this multiple of its request's cost.
     pub const ANSWER_WEIGHT: u32 = 2;
-    /// The time constant with which the limit decays. With the weight above, the limit settles at what the
+    /// It does so only up to this multiple of the cost in flight, so that a sudden load cannot flood the network.
+    pub const MAX_HEADROOM_FACTOR: u32 = 2;
+    /// The time constant with which the limit decays. With the weight above, the limit stays below what the
     /// server answers in twice this time.
     pub const LIMIT_DECAY_TIME: Duration = Duration::from_millis(250);
     /// A slower answer is late.
@@ -82,7 +84,9 @@ pub mod client {
     pub const MIN_HALVING_INTERVAL: Duration = Duration::from_millis(100);
     /// The longest round trip of a pong that shows that the network holds no queue.
     pub const MAX_PROMPT_ROUND_TRIP: Duration = Duration::from_millis(50);
-    /// How long the network counts as congested after a link has had only later pongs for [`MAX_RESPONSE_TIME`].
+    /// The network counts as congested once all pongs of one link have been later than that for this long.
+    pub const MIN_CONGESTION_TIME: Duration = Duration::from_millis(300);
+    /// How long it then counts as congested.
     pub const CONGESTION_PERIOD: Duration = Duration::from_secs(1);
     /// A client with a backlog runs a turn at least this often. Twice this between two turns is a pause.
     pub const BACKLOG_TURN_INTERVAL: Duration = Duration::from_millis(10);

@@ -103,9 +103,9 @@ impl Pacer {
     }
 
     pub fn record_pong(&mut self, index: u32, now: Timestamp) {
-        let link = &mut self.links[index as usize];
         let running_time = self.clock.advance_to(now);
-        if link.limit.record_pong(running_time) {
+        let link = &mut self.links[index as usize];
+        if link.limit.record_pong(running_time < self.congested_until, running_time) {
             self.congested_until = running_time + CONGESTION_PERIOD;
         }
         if let Some(sent_at) = link.ping_times.pop_front() {

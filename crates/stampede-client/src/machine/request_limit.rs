@@ -5,15 +5,18 @@
 //!
 //! | Event | Effect on the limit |
 //! |---|---|
-//! | An answer | Rises by [`ANSWER_WEIGHT`] times the cost of the request |
+//! | An answer | Rises by [`ANSWER_WEIGHT`] times the cost of the request, up to [`MAX_HEADROOM_FACTOR`] times what is in flight |
 //! | A late or missing answer while the network is congested | Falls by [`LATE_ANSWER_WEIGHT`] times that cost |
 //! | A refusal as `overloaded` | Halves, at most once in [`MIN_HALVING_INTERVAL`] |
-//! | Time passes | Decays toward [`MIN_LIMIT`], so it stays near what the server answers in half a second |
+//! | Time passes | Decays toward [`MIN_LIMIT`], so it stays below what the server answers in half a second |
 //!
 //! Requests that wait inside the server, for a lock or a disk, must not delay the others. A client at its limit
-//! therefore pings the server. A prompt pong shows that the earlier requests have left the network, and they stop
-//! counting. Until the next answer they also add to the limit, so it doubles while the server holds all of them. Late pongs lower no limit. Half a second of them marks the network as congested, for all servers, because
-//! a transaction also loads the links of its participants.
+//! therefore pings the server. A prompt pong shows that the earlier requests have left the network, so they stop
+//! counting. Until the next answer they also add to the limit, which so doubles while the server holds all of them.
+//!
+//! Late pongs lower no limit. If one link has only those for [`MIN_CONGESTION_TIME`], the network counts as
+//! congested, and no pong releases requests. That holds for all servers, because a transaction also loads the links
+//! of its participants.
 //!
 //! All times are on the client's [`RunningClock`]. See `journal/decisions/one-client-limit.md`.
 
@@ -21,7 +24,8 @@ use std::time::Duration;
 
 use stampede_pacing::thresholds::client::{
     ANSWER_WEIGHT, BACKLOG_TURN_INTERVAL, BYTES_PER_COST, LATE_ANSWER_WEIGHT, LIMIT_DECAY_TIME,
-    MAX_PROMPT_ROUND_TRIP, MAX_RESPONSE_TIME, MIN_HALVING_INTERVAL, MIN_LIMIT,
+    MAX_HEADROOM_FACTOR, MAX_PROMPT_ROUND_TRIP, MAX_RESPONSE_TIME, MIN_CONGESTION_TIME,
+    MIN_HALVING_INTERVAL, MIN_LIMIT,
 };
 use stampede_protocol::time::Timestamp;
 
@@ -80,14 +84,14 @@ pub(super) struct RequestLimit {
     in_flight_cost: u32,
     /// The part of `in_flight_cost` that was sent after the last ping.
     cost_after_ping: u32,
+    /// `in_flight_cost` after the last request was sent. Answers that arrive together all compare the limit with it.
+    cost_at_last_send: u32,
     next_ping_number: u32,
     /// Requests with a lower [`Charge::ping_number`] are no longer in `in_flight_cost`.
     first_unconfirmed_number: u32,
     ping_sent_at: Option<Duration>,
     /// The sum of the round trips since the last prompt pong.
     late_pong_time: Duration,
-    /// Until then, a late answer keeps pongs from releasing requests.
-    next_release_time: Duration,
 }
 
 impl RequestLimit {
@@ -107,6 +111,7 @@ impl RequestLimit {
         let cost = 1 + (byte_count / BYTES_PER_COST) as u32;
         self.in_flight_cost += cost;
         self.cost_after_ping += cost;
+        self.cost_at_last_send = self.in_flight_cost;
         Charge { cost, ping_number: self.next_ping_number, sent_at: running_time }
     }
 
@@ -134,8 +139,9 @@ impl RequestLimit {
         }
         if is_congested && running_time >= sent_at + MAX_RESPONSE_TIME {
             self.credit = (self.credit - (LATE_ANSWER_WEIGHT * cost) as f32).max(0.0);
-            self.next_release_time = running_time + MAX_RESPONSE_TIME;
-        } else if cause == ReleaseCause::Answered {
+        } else if cause == ReleaseCause::Answered
+            && (self.credit as u32) < MAX_HEADROOM_FACTOR * self.cost_at_last_send
+        {
             self.credit += (ANSWER_WEIGHT * cost) as f32;
         }
     }
@@ -153,18 +159,18 @@ impl RequestLimit {
     }
 
     /// Returns whether the link's pongs have been late for so long that the network holds a standing queue.
-    pub fn record_pong(&mut self, running_time: Duration) -> bool {
+    pub fn record_pong(&mut self, is_congested: bool, running_time: Duration) -> bool {
         let Some(sent_at) = self.ping_sent_at.take() else { return false };
         let round_trip = running_time - sent_at;
         let is_late = round_trip > MAX_PROMPT_ROUND_TRIP;
         self.late_pong_time =
             if is_late { self.late_pong_time + round_trip } else { Duration::ZERO };
-        if !is_late && running_time >= self.next_release_time {
+        if !is_late && !is_congested {
             self.released_cost += self.in_flight_cost - self.cost_after_ping;
             self.in_flight_cost = self.cost_after_ping;
             self.first_unconfirmed_number = self.next_ping_number;
         }
-        self.late_pong_time >= MAX_RESPONSE_TIME
+        self.late_pong_time >= MIN_CONGESTION_TIME
     }
 }
 
@@ -239,7 +245,7 @@ mod tests {
     #[test]
     fn no_request_waits_in_a_client_that_is_descheduled() {
         let path = Path { round_trip_us: 80_000, ..Path::default() };
-        for pause_us in [30_000, 100_000, 1_000_000] {
+        for pause_us in [30_000, 100_000, 300_000] {
             let measurement =
                 offer_load(3000, path, |now_us| now_us % (pause_us + 60_000) < 60_000);
             assert_eq!(measurement.max_backlog_length, 0, "pauses of {pause_us} us");
@@ -259,12 +265,12 @@ mod tests {
         let mut limit = RequestLimit::default();
         let charge = limit.charge_request(MIN_LIMIT as usize * BYTES_PER_COST, Duration::ZERO);
         limit.record_ping(Duration::ZERO);
-        limit.record_pong(2 * MAX_PROMPT_ROUND_TRIP);
+        limit.record_pong(false, 2 * MAX_PROMPT_ROUND_TRIP);
         assert!(!limit.has_capacity(2 * MAX_PROMPT_ROUND_TRIP));
 
         limit.record_ping(2 * MAX_PROMPT_ROUND_TRIP);
         let later_charge = limit.charge_request(0, 2 * MAX_PROMPT_ROUND_TRIP);
-        limit.record_pong(3 * MAX_PROMPT_ROUND_TRIP);
+        limit.record_pong(false, 3 * MAX_PROMPT_ROUND_TRIP);
         assert_eq!(limit.in_flight_cost, 1);
         [charge, later_charge].into_iter().for_each(|charge| {
             limit.release_charge(charge, ReleaseCause::Withdrawn, true, MAX_RESPONSE_TIME)

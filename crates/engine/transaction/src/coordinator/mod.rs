@@ -613,8 +613,8 @@ impl Coordinator {
     }
 
     /// Adapts the [window], once in each tick.
-    pub fn adapt_window(&mut self, now: Timestamp) {
-        self.attempts.window.update_limit(now);
+    pub fn adapt_window(&mut self, is_saturated: bool, now: Timestamp) {
+        self.attempts.window.update_limit(is_saturated, now);
     }
 
     /// Draws the home's token, reads the decisions of earlier primaries, and sends them again.

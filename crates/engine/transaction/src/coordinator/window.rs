@@ -7,7 +7,8 @@
 //! Only its plan shows whether a request is contended, so this queue follows that of the worker's
 //! scheduler. It refuses work by the same rule, and the cost of a task is its participant count.
 //!
-//! The window has a fixed size while `Prepare`s often wait. It grows while they rarely do, because tasks that
+//! The window has a fixed size while `Prepare`s often wait. It grows while they rarely do and the worker has
+//! CPU time to spare, because tasks that
 //! only await distant votes delay nobody.
 
 use std::time::Duration;
@@ -61,10 +62,11 @@ impl PrepareWindow {
     }
 
     /// Adapts the limit, once in each tick.
-    pub fn update_limit(&mut self, now: Timestamp) {
+    pub fn update_limit(&mut self, is_saturated: bool, now: Timestamp) {
         let queue_delay = now - self.deferred_jobs.get_oldest_arrival().unwrap_or(now);
         self.detector.update_state(self.prepare_count, queue_delay, true, now);
         self.limit = match std::mem::take(&mut self.vote_surplus) {
+            _ if is_saturated => 0,
             ..0 => self.limit / 2,
             0 => self.limit,
             1.. => self.prepare_count * 5 / 4,

@@ -203,7 +203,8 @@ impl Worker {
         }
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
         self.discard_unused_clock_agreement();
-        self.engine.check_timeouts(self.environment.turn.start_time);
+        let turn = &self.environment.turn;
+        self.engine.check_timeouts(turn.start_time, turn.pressure.compute_idle_share() == 0.0);
         let shutdown_deadline = self.advance_shutdown();
         let Environment { turn, view, outbox, .. } = &mut self.environment;
         view.limits.expire_notices(turn.now);

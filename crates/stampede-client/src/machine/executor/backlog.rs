@@ -25,7 +25,7 @@ pub(super) struct Backlog {
     previous_length: usize,
     /// The requests that have left the backlog in the current interval, and in the previous one.
     sent_counts: [usize; 2],
-    /// The consecutive intervals in which it has grown although the limit has not, or has refused its excess.
+    /// The consecutive intervals in which it has grown or refused its excess, less those in which the limit has doubled.
     growth_count: u32,
     /// Whether a request has ended in the backlog in the current interval, for any cause.
     has_refusal: bool,
@@ -48,9 +48,12 @@ impl Backlog {
             let length = self.requests.len();
             let [sent_count, previous_sent_count] = self.sent_counts;
             self.sent_counts = [0, sent_count];
-            let is_growing = std::mem::take(&mut self.has_refusal)
-                || 8 * length > 9 * self.previous_length && sent_count <= 2 * previous_sent_count;
-            self.growth_count = if is_growing { self.growth_count.saturating_add(1) } else { 0 };
+            let has_refusal = std::mem::take(&mut self.has_refusal);
+            if !has_refusal && 8 * length <= 9 * self.previous_length {
+                self.growth_count = 0;
+            } else if has_refusal || sent_count <= 2 * previous_sent_count {
+                self.growth_count = self.growth_count.saturating_add(1);
+            }
             (self.previous_length, self.interval_end) = (length, running_time + BACKLOG_INTERVAL);
         }
     }
