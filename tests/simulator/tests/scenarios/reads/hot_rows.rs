@@ -187,7 +187,7 @@ fn saturate_worker(seed: u64, cost_us: u64) -> (u64, [[usize; 2]; 2]) {
 #[test]
 fn cuts_succeed_beside_a_saturated_worker() {
     for cost_us in [450, 600, 750, 900] {
-        assert_for_most_seeds(8..13, |seed| {
+        let disturbed_runs = Vec::from_iter((8..13).filter_map(|seed| {
             let (count, refusal_counts) = saturate_worker(seed, cost_us);
             let context = format!(
                 "commit_cost={cost_us}us: {count} of 500 reads were repeated, refusals: {refusal_counts:?}"
@@ -204,8 +204,9 @@ fn cuts_succeed_beside_a_saturated_worker() {
             assert!(count < 200, "seed {seed}: {context}");
             let admitted_read_count = 500 - refusal_counts[1][1] as u64;
             let has_early_refusal = cost_us < 900 && refusal_counts != [[0; 2]; 2];
-            (20 * count < admitted_read_count && !has_early_refusal).then_some(()).ok_or(context)
-        });
+            (20 * count >= admitted_read_count || has_early_refusal).then_some(context)
+        }));
+        assert!(disturbed_runs.len() <= 2, "most seeds fail: {disturbed_runs:#?}");
     }
     // At 900 us, two seeds in five overload a home.
     let is_undisturbed = |seed| matches!(saturate_worker(seed, 900), (..25, [[0, 0], [0, 0]]));
