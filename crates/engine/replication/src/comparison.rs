@@ -39,7 +39,7 @@ pub struct Comparator {
     last_result: Option<Box<ComparisonResult>>,
     /// Whether the replica's state differs from those of the other two members.
     is_diverged: bool,
-    /// Whether the replica's state is a duplicate. It is durable, and set only from cluster version 2 on.
+    /// Whether the replica's state is a duplicate. It is durable.
     pub is_duplicate: bool,
     /// Whether a comparison has finished since the state was loaded or replaced.
     was_compared: bool,

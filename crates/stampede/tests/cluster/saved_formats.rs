@@ -18,7 +18,7 @@ use stampede_protocol::operation::{is_reserved_table, split_group};
 use stampede_protocol::routing::ServerInfo;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::StoredRow;
-use stampede_wal::{LogOptions, OsFileSystem, Recovery};
+use stampede_wal::{LoadedChunk, LogOptions, OsFileSystem, Recovery};
 use stampede_worker::{Settings, Worker, WorkerOptions};
 
 pub use self::crashed_cluster::install_fixture;
@@ -38,22 +38,15 @@ fn assert_saved_rows(mut lines: Vec<String>) {
     assert_eq!(lines, expected.lines().collect::<Vec<_>>());
 }
 
-#[test]
-fn saved_data_directories_are_replayed() {
-    check_data_directory("format-3");
-}
-
-/// Replays the directory as a server does, but without its network: the directory names peers.
-fn check_data_directory(format_name: &str) {
+/// Replays the directory `name` as a server does, but without its network: the directory names peers.
+fn replay_directory(name: &str) -> Worker {
     let directory = tempfile::tempdir().unwrap();
-    for entry in
-        fs::read_dir(format!("{FIXTURE_DIRECTORY}/{format_name}/data")).unwrap().map(Result::unwrap)
-    {
-        fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+    for entry in fs::read_dir(format!("{FIXTURE_DIRECTORY}/{name}")).unwrap().map(Result::unwrap) {
+        crashed_cluster::copy_file(&entry.path(), &directory.path().join(entry.file_name()));
     }
     let file_system = OsFileSystem::open(directory.path()).unwrap();
     let options = LogOptions::new(true, 0);
-    assert!(stampede_migration::directory::convert_directory(&file_system, &options).unwrap());
+    stampede_migration::directory::convert_directory(&file_system, &options).unwrap();
     let mut recovery = Recovery::open(file_system, options).unwrap();
     let (address, http_address, zone) = Default::default();
     let options = WorkerOptions {
@@ -68,8 +61,33 @@ fn check_data_directory(format_name: &str) {
         cluster_record: recovery.get_cluster_record().map(<[u8]>::to_vec),
     };
     let mut worker = Worker::new(options, Timestamp(0)).unwrap();
+    for partition in recovery.list_images() {
+        let load_chunk =
+            |chunk: LoadedChunk| worker.load_image_records(chunk.iterate_records()).unwrap();
+        recovery.read_image(partition, load_chunk).unwrap();
+    }
     recovery.replay(|segment| worker.replay(segment.iterate_records()).unwrap()).unwrap();
+    worker
+}
 
+/// The other tests would pass without them.
+#[test]
+fn crashed_clusters_have_intents_and_decisions() {
+    for fixture in ["release-0.1.0", "format-4", "format-5", "release-0.2.0", "release-0.3.0"] {
+        let worker = replay_directory(&format!("{fixture}/server-1"));
+        let counts = [Space::Intents, Space::Decisions].map(|space| {
+            worker
+                .iterate_replicas()
+                .map(|replica| replica.get_state().count_records(space))
+                .sum::<usize>()
+        });
+        assert!(counts.iter().all(|&count| count > 0), "{fixture}: {counts:?}");
+    }
+}
+
+#[test]
+fn saved_data_directory_is_replayed() {
+    let worker = replay_directory("format-3/data");
     assert_eq!(worker.iterate_replicas().filter(|replica| replica.has_copy()).count(), 5);
     let records =
         worker.iterate_replicas().flat_map(|replica| replica.get_store(Space::Rows).iterate());

@@ -29,6 +29,9 @@ pub fn convert_directory<F: FileSystem>(
 ) -> Result<bool, WalError> {
     let (manifest_file, content) = ManifestFile::open(file_system, options)?;
     if let Some((version, payload)) = content.filter(|(version, _)| *version <= TARGET_VERSION) {
+        if version < TARGET_VERSION {
+            tracing::info!(version, "converting the data directory to format {TARGET_VERSION}");
+        }
         raw::remove_file(file_system, SCRATCH_FILE)?;
         let manifest = match version {
             format_3::VERSION => format_3::convert_manifest(&payload, file_system)?,

@@ -48,17 +48,17 @@ pub enum DiskRecord<'a> {
     /// No replica of this server has relied on a higher closed timestamp. It concerns all partitions.
     Ceiling(CommitTimestamp),
     /// Entries of one epoch that the preceding image includes, and that a reader of the log still needs. Consecutive
-    /// records lead up to the end of that image. It needs cluster version 2.
+    /// records lead up to the end of that image.
     LeasedEntries {
         previous: LogPosition,
         epoch: Epoch,
         #[serde(with = "serde_bytes")]
         entries: &'a [u8],
     },
-    /// Whether the copy is a duplicate (R55). An image without this record is none. It needs cluster version 2.
+    /// Whether the copy is a duplicate (R55). An image without this record is none.
     Duplicate(bool),
     /// The final checkpoint of an unloaded copy whose log ended at this position. Unlike a tombstone, it keeps
-    /// its state (R15). It needs cluster version 2.
+    /// its state (R15).
     UnloadedCopy(LogPosition),
 }
 

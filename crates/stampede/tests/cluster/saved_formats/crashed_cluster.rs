@@ -96,15 +96,21 @@ fn replace_directories(fixture: &str, mut cluster: TestCluster) -> TestCluster {
             fs::read_dir(format!("{FIXTURE_DIRECTORY}/{fixture}/server-{}", server.id)).unwrap();
         for entry in entries.map(Result::unwrap) {
             let path = server.data_dir.join(entry.file_name());
-            fs::copy(entry.path(), &path).unwrap();
-            if path.extension().is_some_and(|extension| extension == "log") {
-                fs::File::options().write(true).open(path).unwrap().set_len(SEGMENT_BYTES).unwrap();
-            } else if path.file_stem().is_some_and(|stem| stem == "cluster") {
+            copy_file(&entry.path(), &path);
+            if path.file_stem().is_some_and(|stem| stem == "cluster") {
                 replace_addresses(fixture, &path, &cluster);
             }
         }
     }
     cluster
+}
+
+/// Copies a file of a fixture, and restores the zeros at the end of a segment.
+pub fn copy_file(source: &Path, target: &Path) {
+    fs::copy(source, target).unwrap();
+    if target.extension().is_some_and(|extension| extension == "log") {
+        fs::File::options().write(true).open(target).unwrap().set_len(SEGMENT_BYTES).unwrap();
+    }
 }
 
 /// Makes the cluster file at `path` name the servers of `cluster`. All addresses have one length.
