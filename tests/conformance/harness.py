@@ -16,7 +16,7 @@ DRIVER_DIRECTORY = Path(os.environ["STAMPEDE_DRIVERS"])
 
 BINARY = DRIVER_DIRECTORY / "stampede"
 DRIVER_COMMANDS: dict[str, list[str | Path]] = {
-    "rust": [DRIVER_DIRECTORY / "stampede-conformance"],
+    "rust": [DRIVER_DIRECTORY / "rust/driver"],
     "python": [sys.executable, DRIVER_DIRECTORY / "python/driver.py"],
     "node": ["node", DRIVER_DIRECTORY / "node/driver.mjs"],
     "java": [
