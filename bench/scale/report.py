@@ -177,7 +177,7 @@ def print_step(records: dict[str, Record], audits: list[Record]) -> None:
     print()
     servers = {name: record for name, record in records.items() if record["is_server"]}
     generators = {name: record for name, record in records.items() if record.get("stdout")}
-    if step["scenario"] == "bare":
+    if step["scenario"] == "bare" and generators:
         lines = [json.loads(record["stdout"]) for record in generators.values()]
         medians = (statistics.median(line[key] for line in lines) for key in ("p50_ms", "p99_ms"))
         print_table(("Median generator", "p50, ms", "p99, ms"), [("checkout", *medians)])

@@ -36,7 +36,7 @@ class RoutedCluster(Cluster):
             devices.append(os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK))
             fcntl.ioctl(devices[-1], TUNSETIFF, struct.pack("16sH", b"tun0", 0x1001))
             commands = (
-                f"link set lo up\naddr add 10.77.0.{node}/24 dev tun0\n"
+                f"link set lo up\naddr add 10.91.0.{node}/24 dev tun0\n"
                 f"link set tun0 mtu {mtu} txqueuelen 5000 up\n"
             )
             subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
@@ -50,7 +50,7 @@ class RoutedCluster(Cluster):
             os.close(device)
 
     def allocate_addresses(self, server_id: int) -> tuple[str, str]:
-        return f"10.77.0.{server_id}:20000", f"10.77.0.{server_id}:20001"
+        return f"10.91.0.{server_id}:20000", f"10.91.0.{server_id}:20001"
 
     def get_process_options(self, server_id: int) -> dict[str, Any]:
         def enter_namespace() -> None:
