@@ -516,8 +516,10 @@ impl FailureDetector {
             let is_quiet = peer.has_heartbeats
                 && !peer.is_unreachable()
                 && peer.awaited_since.is_none_or(|time| time == now);
+            // The idle time can have passed without a ping, because a peer that gets writes has another interval.
+            let idle_ping_time = peer.compute_idle_ping_time(settings);
             let due_time =
-                if is_quiet { peer.compute_idle_ping_time(settings) } else { self.next_check };
+                if is_quiet && idle_ping_time > now { idle_ping_time } else { self.next_check };
             self.deadline = self.deadline.min(due_time);
             // The followers of a silent primary then suspect it together, and the first pre-vote wins.
             let suspicion_time = peer.last_heard + peer.compute_silence_timeout(settings);

@@ -70,6 +70,12 @@ impl Simulation {
         self.get_process(server).map(Process::get_log_metrics)
     }
 
+    /// Returns the number of turns that the running processes have run.
+    pub fn count_turns(&self) -> u64 {
+        let processes = self.servers.iter().filter_map(|server| server.process.as_ref());
+        processes.flat_map(Process::iterate_usage).map(|(turn_count, _)| turn_count).sum()
+    }
+
     /// Returns the number of client connections that servers forward as proxies.
     pub fn count_proxied_connections(&self) -> usize {
         let processes = self.servers.iter().filter_map(|server| server.process.as_ref());

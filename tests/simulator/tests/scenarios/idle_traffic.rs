@@ -6,6 +6,8 @@ use stampede_protocol::admin::layout::AUTOMATIC_SCATTER_WIDTH;
 use stampede_protocol::id::PartitionId;
 use stampede_sim::{Options, Simulation};
 
+use crate::support::{HOME, create_cluster, create_deposit};
+
 const CLOCK_SPREAD_US: i64 = 45_000;
 const MAX_WRITE_RATE: u64 = 200;
 
@@ -87,4 +89,24 @@ fn idle_traffic_is_bounded_beside_skewed_clocks_without_a_planner() {
     simulation.run_for(Duration::from_secs(12));
     let rate = measure_write_rate(&mut simulation);
     assert!(rate <= initial_rate + 80, "{rate} against {initial_rate} writes/s");
+}
+
+#[test]
+fn lightly_loaded_workers_run_no_empty_turns() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let deposit = create_deposit(&simulation, &[HOME]);
+    for interval_ms in [3, 20, 70] {
+        let (initial_turn_count, initial_packet_count) =
+            (simulation.count_turns(), simulation.count_packets());
+        for _ in 0..3000 / interval_ms {
+            simulation.execute(0, &deposit).unwrap();
+            simulation.run_for(Duration::from_millis(interval_ms));
+        }
+        let turn_count = simulation.count_turns() - initial_turn_count;
+        let packet_count = simulation.count_packets() - initial_packet_count;
+        assert!(
+            turn_count < 4 * packet_count,
+            "{turn_count} turns for {packet_count} packets at interval_ms={interval_ms}"
+        );
+    }
 }
