@@ -352,6 +352,22 @@ impl Client {
         self.change_placement(PlannerRequest::AdvanceClientGeneration(generation)).await
     }
 
+    /// Returns the members of the sequencer, or `None` below cluster version 3. It needs the planner.
+    pub async fn get_sequencer(
+        &self,
+    ) -> Result<Option<stampede_protocol::admin::sequencer::SequencerSnapshot>, Error> {
+        match self.call_planner(PlannerRequest::GetSnapshot, None).await? {
+            PlannerResponse::Snapshot(snapshot) => Ok(snapshot.sequencer),
+            response => Err(create_transport_error(format!("unexpected response {response:?}"))),
+        }
+    }
+
+    /// Replaces the sequencer unless it works, and waits until it does. All servers that the planner does not reach must
+    /// have stopped, or transactions may not follow real time.
+    pub async fn recover_sequencer(&self) -> Result<(), Error> {
+        self.call_planner(PlannerRequest::RecoverSequencer, Some(UPGRADE_TIMEOUT)).await.map(drop)
+    }
+
     /// Returns the active cluster version, and the current versions of each server.
     pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus, Error> {
         self.send_upgrade_request(PlannerRequest::GetUpgradeStatus).await

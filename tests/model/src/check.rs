@@ -1,145 +1,99 @@
-//! Checks a finished schedule against the promise of each read level.
+//! Checks the history of a schedule against the promises.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
+use std::rc::Rc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use crate::model::{Model, ROW_COUNT};
+use crate::partition::Record;
+use crate::transaction::{Kind, Transaction};
 
-use crate::cluster::{Cluster, PARTITION_COUNT};
-use crate::replication::{Entry, EntryKind};
-use crate::transaction::{Path, ROW_COUNT, State, Transaction};
-
-/// A broken promise.
+/// A promise that a schedule has broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Violation {
-    /// Timestamp order is no legal serial order.
+    /// No serial order of the strict transactions respects real time (P2).
+    Serializability,
+    /// The transactions are illegal in the order of their timestamps.
     Replay,
-    /// No serial order of the writes, failures and strict reads respects real time (P2).
-    Strict,
-    /// A snapshot lacks a write of its rows that was acknowledged before it began.
-    Freshness,
-    /// A write or a snapshot precedes an earlier transaction of its client.
-    ClientOrder,
-    /// An after-image of a feed differs from that of timestamp order.
-    Feed,
-    /// A feed inverts two consecutive writes of one row.
-    FeedOrder,
-    /// A commit follows a resolved position, but not its timestamp.
-    Resolved,
-    /// A write that checks the version of a read would erase a change that the read excluded.
-    Version,
-    /// A strict or snapshot read returned a row that was overdue before it began, and that no intent ever held.
-    Overdue,
+    /// A transaction has a lower timestamp than one that ended before it began.
+    RealTime,
+    /// A commit is at or below a timestamp that its partition had reported as resolved.
+    ResolvedTimestamp,
+    /// With correct clocks in two zones, a commit time lies outside its transaction.
+    CommitTime,
+    /// A fetch does not exceed one that ended before it began.
+    FetchOrder,
+    /// A fetch has not ended under the tolerated faults.
+    Liveness,
 }
 
-impl Cluster {
-    fn get_final_log(&self, partition: usize) -> &[Entry] {
-        self.get_log(self.get_current_primary(partition))
-    }
-
-    /// Returns the transactions that were answered, and the commits that were not.
-    pub fn collect_history(&self) -> Vec<Transaction> {
-        let history = self.transactions.iter().filter_map(|transaction| {
-            let mut log = self.get_final_log(transaction.home_partition).iter();
-            match log.find(|entry| entry.kind == EntryKind::Commit(transaction.id)) {
-                Some(entry) => {
-                    Some(Transaction { timestamp: Some(entry.timestamp), ..transaction.clone() })
+impl Model {
+    /// Searches all serial orders of `history` for a legal one that respects real time. It ignores timestamps.
+    pub fn has_strict_order(&self, history: &[Rc<Transaction>]) -> bool {
+        let compute_predecessors = |later: &Rc<Transaction>| {
+            let indexes =
+                (0..history.len()).filter(|&index| history[index].end.get() < later.begin.get());
+            indexes.fold(0u32, |mask, index| mask | 1 << index)
+        };
+        let predecessors: Vec<u32> = history.iter().map(compute_predecessors).collect();
+        let (mut stack, mut visited) =
+            (vec![(0u32, [self.initial_stock; ROW_COUNT])], HashSet::new());
+        while let Some((done, state)) = stack.pop() {
+            if done.count_ones() as usize == history.len() {
+                return true;
+            }
+            for (index, transaction) in history.iter().enumerate() {
+                if done >> index & 1 == 0
+                    && predecessors[index] & !done == 0
+                    && let Some(next) = transaction.apply_to_state(state)
+                    && visited.insert((done | 1 << index, next))
+                {
+                    stack.push((done | 1 << index, next));
                 }
-                None => transaction.end_time.map(|_| transaction.clone()),
             }
-        });
-        history.collect()
+        }
+        false
     }
 
-    pub fn find_violations(&self, history: &[Transaction]) -> BTreeSet<Violation> {
-        let mut ordered = Vec::from_iter(history.iter().filter(|item| item.timestamp.is_some()));
-        let is_read = |item: &Transaction| !matches!(item.path, Path::Write | Path::Expiry);
-        ordered.sort_by_key(|item| (item.timestamp, is_read(item), item.id));
-        let states = ordered.iter().scan(self.initial_state, |state, transaction| {
-            *state = transaction.apply_to_state(*state)?;
-            Some((transaction.id, *state))
+    pub fn find_violations(&self) -> BTreeSet<Violation> {
+        let mut ordered = self.history.borrow().clone();
+        let get_position = |transaction: &Rc<Transaction>| {
+            (transaction.timestamp.get(), !transaction.has_writes())
+        };
+        ordered.sort_by_key(get_position);
+        let mut strict = ordered.clone();
+        strict.retain(|transaction| !matches!(transaction.kind, Kind::Stale | Kind::Capture));
+        ordered.retain(|transaction| transaction.has_writes() || !transaction.is_legacy.get());
+        let replayed = ordered
+            .iter()
+            .try_fold([self.initial_stock; ROW_COUNT], |state, next| next.apply_to_state(state));
+        let dated = || strict.iter().filter(|transaction| !transaction.is_legacy.get());
+        let has_inversion = strict
+            .iter()
+            .filter(|first| first.has_writes() || !first.is_legacy.get())
+            .any(|first| {
+                dated().any(|second| {
+                    first.end.get() < second.begin.get()
+                        && get_position(first) > get_position(second)
+                })
+            });
+        let has_late_commit = self.pages.borrow().iter().any(|&(partition, resolved, length)| {
+            let is_late = |entry: &(u64, Record)| matches!(entry.1, Record::Commit(_, time) if time <= resolved);
+            self.get_primary(partition).log.borrow().iter().skip(length).any(is_late)
         });
-        let states = FxHashMap::from_iter(states);
-        // Each pair is in real-time order, and in the opposite timestamp order.
-        let mut inversions = ordered.iter().flat_map(|first| {
-            let is_inverted = |second: &&&Transaction| {
-                first.ends_before(second) && first.timestamp > second.timestamp
-            };
-            ordered.iter().filter(is_inverted).map(move |second| (first, second))
-        });
-        let is_stale = inversions.clone().any(|(first, second)| {
-            second.path == Path::SnapshotRead
-                && second.iterate_operations().any(|(row, _)| first.writes_row(row))
-        });
-        let has_inverted_row = inversions.clone().any(|(first, second)| {
-            second.path == Path::Write
-                && (0..ROW_COUNT).any(|row| first.writes_row(row) && second.writes_row(row))
-        });
-        let is_reordered = inversions.any(|(first, second)| {
-            first.client == second.client && matches!(second.path, Path::Write | Path::SnapshotRead)
-        });
-        let has_wrong_image = (self.publications.images.iter()).any(|image| {
-            states.get(&image.id).is_some_and(|state| state[image.row] != image.value)
-        });
+        let has_wrong_time = self.checks_time
+            && dated().any(|transaction| {
+                let tick = transaction.timestamp.get() / self.tick_size;
+                tick < transaction.begin.get() || tick > transaction.end.get()
+            });
         let checks = [
-            (Violation::Replay, states.len() < ordered.len()),
-            (Violation::Strict, !has_strict_order(history, self.initial_state)),
-            (Violation::Freshness, is_stale),
-            (Violation::ClientOrder, is_reordered),
-            (Violation::Feed, has_wrong_image),
-            (Violation::FeedOrder, self.orders_additions && has_inverted_row),
-            (Violation::Resolved, self.has_late_commit()),
-            (Violation::Overdue, history.iter().any(|read| self.has_overdue_result(read))),
+            (Violation::Serializability, !self.has_strict_order(&strict)),
+            (Violation::Replay, replayed.is_none()),
+            (Violation::RealTime, has_inversion),
+            (Violation::ResolvedTimestamp, has_late_commit),
+            (Violation::CommitTime, has_wrong_time),
+            (Violation::FetchOrder, self.has_fetch_inversion.get()),
+            (Violation::Liveness, self.is_unfinished.get()),
         ];
-        let violations = checks.into_iter().filter(|check| check.1).map(|check| check.0);
-        violations.chain(self.violations.iter().copied()).collect()
+        checks.into_iter().filter(|check| check.1).map(|check| check.0).collect()
     }
-
-    fn has_late_commit(&self) -> bool {
-        self.publications.positions.iter().any(|position| {
-            self.get_final_log(position.partition).iter().skip(position.log_length).any(|entry| {
-                matches!(entry.kind, EntryKind::Commit(_)) && entry.timestamp <= position.timestamp
-            })
-        })
-    }
-
-    fn has_overdue_result(&self, read: &Transaction) -> bool {
-        read.iterate_operations().any(|(row, _)| {
-            let may_take_intent = |other: &Transaction| {
-                matches!(other.path, Path::Write | Path::LockedRead)
-                    && other.operations[row].is_some()
-                    && other.home_partition != row % PARTITION_COUNT
-            };
-            read.path != Path::StaleRead
-                && read.results[row].is_some_and(|row| row.has_ttl)
-                && self.expiries[row]
-                    .is_some_and(|id| self.transactions[id].begin_time < read.begin_time)
-                && !self.transactions.iter().any(may_take_intent)
-        })
-    }
-}
-
-/// Searches all orders of the strict transactions for a legal one that respects real time.
-fn has_strict_order(history: &[Transaction], initial_state: State) -> bool {
-    let is_strict =
-        |item: &&Transaction| !matches!(item.path, Path::SnapshotRead | Path::StaleRead);
-    let strict = Vec::from_iter(history.iter().filter(is_strict));
-    let predecessors = Vec::from_iter(strict.iter().map(|second| {
-        let bits = strict.iter().enumerate();
-        bits.map(|(index, first)| u64::from(first.ends_before(second)) << index).sum::<u64>()
-    }));
-    let (mut stack, mut visited) = (vec![(0u64, initial_state)], FxHashSet::default());
-    while let Some((applied, state)) = stack.pop() {
-        if applied.count_ones() as usize == strict.len() {
-            return true;
-        }
-        for (index, transaction) in strict.iter().enumerate() {
-            if (applied >> index & 1 == 0 && predecessors[index] & !applied == 0)
-                && let Some(next_state) = transaction.apply_to_state(state)
-                && visited.insert((applied | 1 << index, next_state))
-            {
-                stack.push((applied | 1 << index, next_state));
-            }
-        }
-    }
-    false
 }

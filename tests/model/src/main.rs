@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use stampede_model::{Clause, run_schedule};
 
-/// Runs random schedules of the timestamp rules, and exits with 1 at the first counterexample
+/// Runs random schedules of the rules of the sequencer and of reads, and exits with 1 at the first counterexample
 #[derive(Parser)]
 struct Arguments {
     /// The first seed
@@ -22,15 +22,17 @@ struct Arguments {
 
 fn main() -> io::Result<ExitCode> {
     let Arguments { first_seed, count, without } = Arguments::parse();
-    let mut path_counts = BTreeMap::<_, u64>::new();
+    let mut event_counts = BTreeMap::<_, u64>::new();
     for seed in (first_seed..=u64::MAX).take(count) {
         let report = run_schedule(seed, without);
         if !report.violations.is_empty() {
             writeln!(io::stdout(), "seed {seed}: {report}")?;
             return Ok(ExitCode::FAILURE);
         }
-        report.iterate_paths().for_each(|path| *path_counts.entry(path).or_default() += 1);
+        for (name, count) in report.event_counts {
+            *event_counts.entry(name).or_default() += count;
+        }
     }
-    writeln!(io::stdout(), "no counterexample in {count} schedules: {path_counts:?}")?;
+    writeln!(io::stdout(), "no counterexample in {count} schedules: {event_counts:?}")?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,270 +1,176 @@
-//! Reads without locks (R20, R27, R29 to R31). A failed strict read takes the next path, and at last locks.
+//! Reads without locks, feeds and captures (R77, R79, R82, R83).
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use crate::Clause;
-use crate::cluster::{Cluster, Partition, Primary, PrimaryId, ServerSet, Timestamp};
-use crate::replication::EntryKind;
-use crate::transaction::{Path, State, TransactionId};
+use crate::model::{HOP, Model, NEVER, PARTITION_COUNT};
+use crate::partition::{Intent, Primary};
+use crate::transaction::{Kind, Transaction};
 
-/// Takes the answer of one partition.
-pub type Reply<T> = Box<dyn FnOnce(&mut Cluster, T)>;
-
-/// A primary's answer to the first message of a read.
-#[derive(Clone, Copy)]
-struct Probe {
-    primary: PrimaryId,
-    clock: Timestamp,
-}
-
-impl Cluster {
-    /// Sends a message for each of `requests`, and passes all answers to `handle_answers`.
-    pub fn call_partitions<R: 'static, T: 'static>(
-        &mut self,
-        requests: Vec<R>,
-        handle_request: impl Fn(&mut Self, R, Reply<T>) + Copy + 'static,
-        handle_answers: impl Fn(&mut Self, Vec<T>) + Copy + 'static,
-    ) {
-        let (request_count, answers) = (requests.len(), Rc::new(RefCell::new(Vec::new())));
-        for request in requests {
-            let answers = answers.clone();
-            let reply = Box::new(move |cluster: &mut Self, answer| {
-                cluster.send_message(move |cluster| {
-                    answers.borrow_mut().push(answer);
-                    if answers.borrow().len() == request_count {
-                        handle_answers(cluster, answers.take());
-                    }
-                });
-            });
-            self.send_message(move |cluster| handle_request(cluster, request, reply));
+impl Model {
+    /// Asks the home of `intent` to commit it only above `timestamp`. The answer needs no round of R2.
+    pub async fn push_intent(self: Rc<Self>, primary: Rc<Primary>, intent: Intent, timestamp: u64) {
+        self.slow_percent.set(self.choose_item(&[0, 0, 30]));
+        self.await_hop().await;
+        let (home, transaction) = (self.route_request(intent.home.partition), &intent.transaction);
+        self.activate_version(&home);
+        // The starter may be deposed, and its `Execute` may not have arrived.
+        let can_promise = match Rc::ptr_eq(&home, &intent.home) {
+            true => !transaction.is_decided.get() || !self.has_clause(Clause::R82Undecided),
+            false => !self.has_clause(Clause::R82Starter) && !transaction.is_decided.get(),
+        };
+        if !can_promise {
+            return;
+        }
+        home.raise_clock(if self.has_clause(Clause::R82Raise) { timestamp } else { 0 });
+        let promised = home.clock.get().max(timestamp);
+        self.await_hop().await;
+        if let Some(index) = primary.find_intent(transaction) {
+            self.count_event("pushed intents");
+            primary.raise_clock(promised);
+            let vote = &mut primary.intents.borrow_mut()[index].vote;
+            *vote = promised.max(*vote);
         }
     }
 
-    pub fn start_snapshot_read(&mut self, id: TransactionId) {
-        let probe_partition = move |cluster: &mut Self, partition, reply: Reply<Probe>| {
-            let primary = cluster.route_request(partition);
-            let max_vote =
-                if cluster.has_clause(Clause::ProbeAwaitsIntents) { Timestamp::MAX } else { 0 };
-            let writers = cluster.iterate_writers(primary, id, max_vote).collect();
-            cluster.await_intents(primary, writers, move |cluster| {
-                cluster.expire_rows(primary, id);
-                let clock = cluster.tick_clock(primary);
-                reply(cluster, Probe { primary, clock });
+    pub fn push_intents(self: &Rc<Self>, primary: &Rc<Primary>, timestamp: u64) {
+        for intent in primary.intents.borrow().iter().filter(|intent| intent.vote < timestamp) {
+            if self.draw_chance(self.push_percent) {
+                self.spawn_task(self.clone().push_intent(
+                    primary.clone(),
+                    intent.clone(),
+                    timestamp,
+                ));
+            }
+        }
+    }
+
+    /// Returns the timestamp at which `primary` has read, which only a stale read lowers.
+    pub async fn read_share(
+        self: &Rc<Self>,
+        primary: &Rc<Primary>,
+        read: &Transaction,
+    ) -> Option<u64> {
+        let mut timestamp = read.timestamp.get();
+        self.wait_until(|| primary.is_ready.get()).await;
+        (!primary.has_resigned.get()).then_some(())?;
+        primary.raise_clock(if self.has_clause(Clause::R77Raise) { timestamp } else { 0 });
+        let find_lowest_vote =
+            || primary.find_lowest_vote(|row| read.find_operation(row).is_some());
+        if read.kind == Kind::Strict {
+            self.push_intents(primary, timestamp);
+            let is_final = || find_lowest_vote() >= timestamp;
+            self.wait_until(|| {
+                is_final() || primary.has_resigned.get() || !self.has_clause(Clause::R77Wait)
+            })
+            .await;
+        } else if self.has_clause(Clause::R83LowestVote) {
+            timestamp = timestamp.min(find_lowest_vote());
+        }
+        let has_floor = self.has_clause(if read.kind == Kind::Strict {
+            Clause::R77Floor
+        } else {
+            Clause::R83Floor
+        });
+        if primary.has_resigned.get() || timestamp < primary.floor.get() && has_floor {
+            return None;
+        }
+        for (row, _) in read.iterate_operations(primary.partition) {
+            read.set_result(
+                row,
+                self.compute_value(&primary.log.borrow(), row, timestamp, primary.history_start),
+            );
+        }
+        (!self.has_clause(Clause::R77Round) || self.confirm_output(primary).await)
+            .then_some(timestamp)
+    }
+
+    /// Reads every partition of `read` at its timestamp, and returns their answers.
+    pub async fn run_pass(self: &Rc<Self>, read: &Rc<Transaction>) -> Option<Vec<u64>> {
+        let (answers, partitions) = (Rc::new(RefCell::new(Vec::new())), read.list_partitions());
+        for &partition in &partitions {
+            let (model, read, answers) = (self.clone(), read.clone(), answers.clone());
+            self.spawn_task(async move {
+                model.slow_percent.set(model.choose_item(&[0, 10, 60]));
+                model.await_hop().await;
+                let primary = model.route_request(partition);
+                model.activate_version(&primary);
+                let answer = model.read_share(&primary, &read).await;
+                answers.borrow_mut().push(answer);
             });
-        };
-        let partitions = self.transactions[id].list_partitions();
-        self.call_partitions(partitions, probe_partition, move |cluster, probes| {
-            cluster.read_snapshot(id, probes);
-        });
+        }
+        self.wait_until(|| answers.borrow().len() == partitions.len()).await;
+        answers.take().into_iter().collect()
     }
 
-    fn read_snapshot(&mut self, id: TransactionId, probes: Vec<Probe>) {
-        let clocks = probes.iter().map(|probe| probe.clock);
-        let clock =
-            if self.has_clause(Clause::SnapshotUsesMaximum) { clocks.max() } else { clocks.min() };
-        let timestamp = clock.unwrap_or_default().max(self.transactions[id].min_timestamp);
-        let read_partition = move |cluster: &mut Self, probe, reply: Reply<_>| match cluster
-            .route_after_probe(probe, Clause::SnapshotKeepsEpoch)
-        {
-            Some(primary) => cluster.read_resolved_rows(primary, id, timestamp, None, reply),
-            None => reply(cluster, None),
-        };
-        self.call_partitions(probes, read_partition, move |cluster, answers| {
-            cluster.finish_read(id, Some(timestamp), answers, None);
-        });
+    pub async fn run_read(self: &Rc<Self>, read: &Rc<Transaction>) {
+        for _ in 0..3 {
+            self.await_hop().await;
+            let home = self.route_request(self.draw_below(PARTITION_COUNT as u64) as usize);
+            self.activate_version(&home);
+            self.wait_until(|| home.is_ready.get()).await;
+            let needs_fetch = if read.kind == Kind::Strict {
+                self.has_clause(Clause::R77Fetch)
+            } else {
+                self.draw_chance(70)
+            };
+            read.timestamp.set(if needs_fetch {
+                self.fetch_timestamp(home.host, 0).await
+            } else {
+                home.clock.get()
+            });
+            for _ in 0..2 {
+                let Some(answers) = self.run_pass(read).await else { break };
+                read.timestamp.set(*answers.iter().min().unwrap());
+                if answers.iter().all(|&answer| answer == answers[0])
+                    || !self.has_clause(Clause::R83SameTimestamp)
+                {
+                    return self.finish_transaction(read).await;
+                }
+                self.count_event("second passes of stale reads");
+            }
+            self.count_event("repeated reads");
+        }
     }
 
-    pub fn start_quiet_read(&mut self, id: TransactionId) {
-        let probe_partition = move |cluster: &mut Self, partition, reply: Reply<Option<Probe>>| {
-            let primary = cluster.route_request(partition);
-            if cluster.has_writers(primary, id, Timestamp::MAX)
-                && cluster.has_clause(Clause::QuietProbeFindsNoIntent)
+    /// Reads a page of each partition, and cuts their logs at an arbitrary timestamp that all have resolved.
+    pub async fn run_capture(self: &Rc<Self>, capture: &Rc<Transaction>) {
+        let (mut cut, mut logs) = (NEVER, Vec::new());
+        for partition in capture.list_partitions() {
+            self.await_hop().await;
+            let primary = self.route_request(partition);
+            if primary.is_legacy.get() {
+                primary.raise_clock(self.read_wall_clock(primary.host) * self.tick_size);
+            } else if self.draw_chance(70) {
+                let timestamp = self.fetch_for_primary(&primary, 0).await;
+                self.push_intents(&primary, timestamp);
+                self.sleep_for(self.draw_below(6 * HOP)).await;
+            }
+            let lowest_vote = if self.has_clause(Clause::R79LowestVote) {
+                primary.find_lowest_vote(|_| true)
+            } else {
+                NEVER
+            };
+            let (resolved, log) =
+                (primary.clock.get().min(lowest_vote), primary.log.borrow().clone());
+            if !primary.is_serving()
+                || self.has_clause(Clause::R79Round) && !self.confirm_output(&primary).await
             {
-                return reply(cluster, None);
+                return;
             }
-            cluster.expire_rows(primary, id);
-            let clock = cluster.read_clock(primary);
-            if cluster.has_clause(Clause::QuietProbeIsExposure) {
-                cluster.servers[cluster.primaries[primary].server].cuts.record_exposure(clock);
-            }
-            reply(cluster, Some(Probe { primary, clock }));
-        };
-        let partitions = self.transactions[id].list_partitions();
-        self.call_partitions(partitions, probe_partition, move |cluster, probes| {
-            let Some(probes) = probes.into_iter().collect() else {
-                return cluster.start_path(id, Path::CutRead);
-            };
-            cluster.call_partitions(
-                probes,
-                move |cluster, probe, reply| cluster.validate_probe(id, probe, reply),
-                move |cluster, answers| cluster.finish_read(id, None, answers, Some(Path::CutRead)),
-            );
-        });
-    }
-
-    fn validate_probe(&mut self, id: TransactionId, probe: Probe, reply: Reply<Option<State>>) {
-        let Some(primary) = self.route_after_probe(probe, Clause::QuietReadKeepsEpoch) else {
-            return reply(self, None);
-        };
-        let has_changed = probe.clock < self.primaries[primary].history_floor
-            || self.iterate_share(primary, id).any(|(row, _)| {
-                self.iterate_changes(self.get_log(primary), row)
-                    .any(|change| change.timestamp > probe.clock)
-            });
-        let has_writers = self.has_writers(primary, id, Timestamp::MAX);
-        if has_changed && self.has_clause(Clause::QuietReadFindsNoChange)
-            || has_writers && self.has_clause(Clause::QuietReadFindsNoIntent)
-        {
-            return reply(self, None);
+            self.pages.borrow_mut().push((partition, resolved, log.len()));
+            cut = cut.min(resolved);
+            logs.push((partition, log));
         }
-        let results = self.read_rows_at(primary, id, Timestamp::MAX);
-        self.hold_output(primary, move |cluster| reply(cluster, results));
-    }
-
-    pub fn start_cut_read(&mut self, id: TransactionId) {
-        let home = self.route_request(self.transactions[id].home_partition);
-        self.send_to_primary(home, move |cluster| {
-            let (server, arrival_time) = (cluster.primaries[home].server, cluster.scheduler.now);
-            let find_cut = move |cluster: &Self| {
-                cluster
-                    .find_certified_cut(server, arrival_time)
-                    .map(|cut| (cut.timestamp, cut.members))
-            };
-            cluster.start_cut(home);
-            cluster.wait_until(
-                home,
-                move |cluster| find_cut(cluster).is_some(),
-                move |cluster| {
-                    let (timestamp, members) =
-                        find_cut(cluster).expect("the condition has found a cut");
-                    cluster.read_cut(id, timestamp, members);
-                },
-            );
-        });
-    }
-
-    fn read_cut(&mut self, id: TransactionId, timestamp: Timestamp, members: ServerSet) {
-        let read_partition = move |cluster: &mut Self, partition: Partition, reply: Reply<_>| {
-            let primary = cluster.route_request(partition);
-            let is_member =
-                cluster.is_cut_member(cluster.primaries[primary].server, timestamp, members);
-            if !is_member && cluster.has_clause(Clause::ParticipantIsMember) {
-                return reply(cluster, None);
-            }
-            cluster.read_resolved_rows(primary, id, timestamp, Some(members), reply);
-        };
-        let partitions = self.transactions[id].list_partitions();
-        self.call_partitions(partitions, read_partition, move |cluster, answers| {
-            cluster.finish_read(id, Some(timestamp), answers, Some(Path::LockedRead));
-        });
-    }
-
-    /// Applies R20, which uses no timestamp, to a read of one row.
-    pub fn start_passive_read(&mut self, id: TransactionId) {
-        let primary = self.route_request(self.transactions[id].home_partition);
-        let (row, _) = self.iterate_share(primary, id).next().expect("the home has a row");
-        self.send_to_primary(primary, move |cluster| {
-            let mut writers = Vec::from_iter(cluster.iterate_writers(primary, id, Timestamp::MAX));
-            let arrival_index = cluster.get_log(primary).len();
-            cluster.await_intents(primary, writers.clone(), move |cluster| {
-                cluster.expire_rows(primary, id);
-                for entry in &cluster.get_log(primary)[arrival_index..] {
-                    if let EntryKind::Intent(writer) | EntryKind::Commit(writer) = entry.kind
-                        && cluster.transactions[writer].writes_row(row)
-                    {
-                        writers.push(writer);
-                    }
-                }
-                writers.dedup_by_key(|writer| cluster.transactions[*writer].operations[row]);
-                if writers.len() > 1 && cluster.has_writers(primary, id, Timestamp::MAX) {
-                    return cluster.start_path(id, Path::CutRead);
-                }
-                cluster.transactions[id].results[row] = cluster.read_current_row(primary, row);
-                cluster.hold_output(primary, move |cluster| cluster.send_response(id));
-            });
-        });
-    }
-
-    fn await_intents(
-        &mut self,
-        primary: PrimaryId,
-        holders: Vec<TransactionId>,
-        action: impl FnOnce(&mut Self) + 'static,
-    ) {
-        let are_resolved =
-            move |cluster: &Self| !holders.iter().any(|&id| cluster.has_intent(primary, id));
-        self.wait_until(primary, are_resolved, action);
-    }
-
-    /// Returns a primary of the probed partition, which under `clause` must be in the probe's epoch.
-    fn route_after_probe(&mut self, probe: Probe, clause: Clause) -> Option<PrimaryId> {
-        let Primary { partition, epoch, .. } = self.primaries[probe.primary];
-        Some(self.route_request(partition))
-            .filter(|&primary| self.primaries[primary].epoch == epoch || !self.has_clause(clause))
-    }
-
-    /// Closes `timestamp`, and runs `action` once no write of the rows of `reader` can still precede it.
-    pub fn resolve_timestamp(
-        &mut self,
-        primary: PrimaryId,
-        reader: TransactionId,
-        timestamp: Timestamp,
-        action: impl FnOnce(&mut Self) + 'static,
-    ) {
-        if self.has_clause(Clause::ReadClosesTimestamp) {
-            self.access_worker(primary).clock.close_through(timestamp);
-        }
-        let max_vote = if self.has_clause(Clause::ReadAwaitsIntents) { timestamp } else { 0 };
-        self.wait_until(
-            primary,
-            move |cluster| !cluster.has_writers(primary, reader, max_vote),
-            action,
+        capture.timestamp.set(
+            cut.saturating_sub(self.draw_below(2) * self.draw_below(10 * HOP * self.tick_size)),
         );
-    }
-
-    /// Applies R27, and for a read at a cut with `members` also the participant's test of R30.
-    fn read_resolved_rows(
-        &mut self,
-        primary: PrimaryId,
-        id: TransactionId,
-        timestamp: Timestamp,
-        members: Option<ServerSet>,
-        reply: Reply<Option<State>>,
-    ) {
-        let members = members.filter(|_| self.has_clause(Clause::ForeignCommitFailsRead));
-        self.resolve_timestamp(primary, id, timestamp, move |cluster| {
-            let mut commits = cluster.access_worker(primary).received_commits.iter();
-            if let Some(members) = members
-                && commits.any(|&(decider, clock)| {
-                    clock >= timestamp && decider.is_none_or(|server| members >> server & 1 == 0)
-                })
-            {
-                return reply(cluster, None);
+        for (partition, log) in logs {
+            for (row, _) in capture.iterate_operations(partition) {
+                capture.set_result(row, self.compute_value(&log, row, capture.timestamp.get(), 0));
             }
-            let results = cluster.read_rows_at(primary, id, timestamp);
-            if !cluster.has_clause(Clause::ReadAwaitsRound) {
-                return reply(cluster, results);
-            }
-            cluster.hold_output(primary, move |cluster| reply(cluster, results));
-        });
-    }
-
-    /// Responds with the merged `answers`, or takes `next_path` if a partition has failed.
-    pub fn finish_read(
-        &mut self,
-        id: TransactionId,
-        timestamp: Option<Timestamp>,
-        answers: Vec<Option<State>>,
-        next_path: Option<Path>,
-    ) {
-        if answers.contains(&None) {
-            return next_path.into_iter().for_each(|path| self.start_path(id, path));
         }
-        let read = &mut self.transactions[id];
-        read.timestamp = timestamp;
-        read.results =
-            std::array::from_fn(|row| answers.iter().flatten().find_map(|state| state[row]));
-        self.send_response(id);
+        self.finish_transaction(capture).await;
     }
 }

@@ -1,236 +1,241 @@
-//! Logs, rounds and outputs (R2, R17, R28).
+//! Replication, failover, handover and the upgrade (R2, R17, R78, R81).
 
-use std::cell::Cell;
 use std::rc::Rc;
 
-use rand::Rng;
-use rand::seq::IteratorRandom;
-
 use crate::Clause;
-use crate::cluster::{
-    Clock, Cluster, Partition, Primary, PrimaryId, ServerId, ServerSet, Timestamp, iterate_servers,
-};
-use crate::transaction::TransactionId;
+use crate::model::{HOP, Model};
+use crate::partition::{Intent, Primary, Record, get_log_position};
 
-/// The old and the new members, which are equal unless the configuration is joint.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Configuration(pub [ServerSet; 2]);
-
-impl Configuration {
-    pub fn get_members(self) -> ServerSet {
-        self.0[0] | self.0[1]
+impl Model {
+    pub fn get_primary(&self, partition: usize) -> Rc<Primary> {
+        self.primaries.borrow()[partition].last().unwrap().clone()
     }
 
-    pub fn is_joint(self) -> bool {
-        self.0[0] != self.0[1]
+    pub fn route_request(&self, partition: usize) -> Rc<Primary> {
+        let primaries = &self.primaries.borrow()[partition];
+        primaries[primaries.len().saturating_sub(1 + usize::from(self.draw_chance(25)))].clone()
     }
 
-    pub fn has_quorum(self, servers: ServerSet) -> bool {
-        self.0.iter().all(|members| 2 * (members & servers).count_ones() > members.count_ones())
+    pub async fn fetch_for_primary(
+        self: &Rc<Self>,
+        primary: &Primary,
+        carried_timestamp: u64,
+    ) -> u64 {
+        let timestamp = self.fetch_timestamp(primary.host, carried_timestamp).await;
+        primary.raise_clock(timestamp);
+        timestamp
     }
-}
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum EntryKind {
-    Barrier,
-    Configuration(Configuration),
-    /// Its timestamp is the vote.
-    Intent(TransactionId),
-    Commit(TransactionId),
-    Release(TransactionId),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Entry {
-    pub epoch: u32,
-    pub timestamp: Timestamp,
-    pub kind: EntryKind,
-}
-
-/// Its log is empty on a server that has never held the partition.
-#[derive(Clone, Default)]
-pub struct Replica {
-    pub epoch: u32,
-    pub worker: usize,
-    pub log: Vec<Entry>,
-}
-
-/// Returns what Raft compares logs by.
-pub fn get_last_position(log: &[Entry]) -> (u32, usize) {
-    (log.last().map_or(0, |entry| entry.epoch), log.len())
-}
-
-pub fn get_configuration(log: &[Entry]) -> Configuration {
-    let newest = log.iter().rev().find_map(|entry| match entry.kind {
-        EntryKind::Configuration(configuration) => Some(configuration),
-        _ => None,
-    });
-    newest.expect("a log starts with a configuration")
-}
-
-type Continuation = Box<dyn FnOnce(&mut Cluster)>;
-
-struct Round {
-    primary: PrimaryId,
-    log: Vec<Entry>,
-    clock: Clock,
-    /// The follower that continues as soon as it has accepted the round (R17).
-    forwarder: Option<ServerId>,
-    acknowledgements: Cell<ServerSet>,
-    continuation: Cell<Option<Continuation>>,
-}
-
-impl Round {
-    fn run_continuation(&self, cluster: &mut Cluster) {
-        if let Some(continuation) = self.continuation.take() {
-            continuation(cluster);
+    pub fn save_log(&self, primary: &Primary) -> bool {
+        let own = &mut self.replicas.borrow_mut()[primary.partition][primary.replica_index];
+        if own.epoch == primary.epoch {
+            own.log = primary.log.borrow().clone();
         }
-    }
-}
-
-impl Cluster {
-    pub fn get_log(&self, primary: PrimaryId) -> &[Entry] {
-        let Primary { partition, server, .. } = self.primaries[primary];
-        &self.replicas[partition][server].log
+        own.epoch == primary.epoch
     }
 
-    pub fn append_entry(&mut self, primary: PrimaryId, timestamp: Timestamp, kind: EntryKind) {
-        let Primary { partition, server, epoch, ref mut intents, .. } = self.primaries[primary];
-        let entry = Entry { epoch, timestamp, kind };
-        update_intents(intents, &entry);
-        self.replicas[partition][server].log.push(entry);
+    /// Runs one round of R2. Returns whether the output leaves the primary, or a follower under R17.
+    pub async fn confirm_output(&self, primary: &Primary) -> bool {
+        if !self.save_log(primary) {
+            return false;
+        }
+        let (log, is_legacy) = (primary.log.borrow().clone(), primary.is_legacy.get());
+        self.await_hop().await;
+        {
+            let index = (primary.replica_index + 1 + self.draw_below(2) as usize) % 3;
+            let follower = &mut self.replicas.borrow_mut()[primary.partition][index];
+            if follower.epoch > primary.epoch {
+                return false;
+            }
+            (follower.epoch, follower.is_legacy) = (primary.epoch, follower.is_legacy && is_legacy);
+            if get_log_position(&log) > get_log_position(&follower.log) {
+                follower.log = log;
+            }
+        }
+        if self.draw_chance(50) {
+            self.await_hop().await;
+        }
+        true
     }
 
-    /// Starts to serve a replica on its worker, with an empty row history.
-    pub fn attach_primary(&mut self, partition: Partition, server: ServerId) -> PrimaryId {
-        let (primary, Replica { epoch, log, .. }) =
-            (self.primaries.len(), &self.replicas[partition][server]);
-        let mut intents = Vec::new();
-        log.iter().for_each(|entry| update_intents(&mut intents, entry));
-        self.primaries.push(Primary {
+    pub fn install_primary(
+        self: &Rc<Self>,
+        partition: usize,
+        voters: &[usize],
+        winner: usize,
+        epoch: u64,
+    ) -> Rc<Primary> {
+        let (mut log, is_legacy) = {
+            let replicas = &mut self.replicas.borrow_mut()[partition];
+            voters.iter().for_each(|&voter| replicas[voter].epoch = epoch);
+            replicas[winner].is_legacy =
+                voters.iter().all(|&voter| replicas[voter].is_legacy) && !self.has_version_3.get();
+            (replicas[winner].log.clone(), replicas[winner].is_legacy)
+        };
+        let (mut intents, mut clock) = (Vec::<Intent>::new(), 0);
+        for (_, record) in &log {
+            match record {
+                Record::Barrier => {}
+                Record::Intent(intent) => intents.push(intent.clone()),
+                Record::Commit(transaction, _) | Record::Release(transaction) => {
+                    intents.retain(|intent| intent.transaction.number != transaction.number)
+                }
+            }
+            if let Record::Intent(Intent { vote: timestamp, .. }) | Record::Commit(_, timestamp) =
+                record
+            {
+                clock = clock.max(*timestamp);
+            }
+        }
+        if is_legacy || !self.has_version_4.get() && self.has_clause(Clause::R81OldClocks) {
+            // An oracle replaces R28.
+            clock = self.primaries.borrow()[partition]
+                .iter()
+                .fold(clock, |sum, old| sum.max(old.clock.get()));
+        }
+        log.push((epoch, Record::Barrier));
+        let primary = Rc::new(Primary {
             partition,
-            server,
-            epoch: *epoch,
-            is_active: true,
-            intents: intents.clone(),
-            recovered_intents: intents.iter().map(|&(id, _)| id).collect(),
+            replica_index: winner,
+            epoch,
+            host: self.draw_below(6) as usize,
             history_start: log.len(),
-            history_floor: 0,
+            log: log.into(),
+            intents: intents.clone().into(),
+            clock: clock.into(),
+            floor: clock.into(),
+            is_ready: is_legacy.into(),
+            has_resigned: false.into(),
+            is_legacy: is_legacy.into(),
         });
-        if self.has_clause(Clause::AttachRaisesFloor) {
-            self.primaries[primary].history_floor = self.tick_clock(primary);
+        self.primaries.borrow_mut()[partition].push(primary.clone());
+        intents
+            .into_iter()
+            .for_each(|intent| self.spawn_task(self.clone().ask_home(primary.clone(), intent)));
+        if let Some(time) = self.activation_time.filter(|_| is_legacy) {
+            let (model, primary) = (self.clone(), primary.clone());
+            self.spawn_task(async move {
+                let range = model.choose_item(&[3, 30, 200]) * HOP;
+                model
+                    .sleep_for(time.saturating_sub(model.now.get()) + model.draw_below(range))
+                    .await;
+                model.activate_version(&primary);
+            });
         }
-        intents.into_iter().for_each(|(id, _)| self.ask_home(primary, id));
         primary
     }
 
-    /// Ends the role of the replica of `partition` on `server`, if it is a primary.
-    pub fn resign_primary(&mut self, partition: Partition, server: ServerId) {
-        let is_local = |&primary: &PrimaryId| self.primaries[primary].server == server;
-        let Some(primary) = self.iterate_primaries(partition).find(is_local) else { return };
-        self.primaries[primary].is_active = false;
-        if self.has_clause(Clause::ResignationIsExposure) {
-            let stamp = self.read_clock(primary);
-            self.servers[server].cuts.record_exposure(stamp);
+    /// Makes `primary` serve once a fetch has passed its clock.
+    pub fn start_primary(self: &Rc<Self>, primary: &Rc<Primary>) {
+        let (model, primary) = (self.clone(), primary.clone());
+        primary.is_ready.set(false);
+        self.spawn_task(async move {
+            model.fetch_for_primary(&primary, 0).await;
+            primary.floor.set(primary.clock.get());
+            primary.is_ready.set(true);
+        });
+    }
+
+    pub fn activate_version(&self, primary: &Primary) {
+        if primary.is_legacy.replace(false) {
+            self.replicas.borrow_mut()[primary.partition][primary.replica_index].is_legacy = false;
         }
     }
 
-    /// Runs `send_output` when an output that `primary` holds now may leave (R2, R17, R30).
-    pub fn hold_output(
-        &mut self,
-        primary: PrimaryId,
-        send_output: impl FnOnce(&mut Self) + 'static,
-    ) {
-        let (server, stamp) = (self.primaries[primary].server, self.read_clock(primary));
-        let configuration = get_configuration(self.get_log(primary));
-        let followers = configuration.get_members() & !(1 << server);
-        if !configuration.is_joint()
-            && followers != configuration.get_members()
-            && self.rng.random_bool(self.parameters.forwarding_share)
-        {
-            if self.has_clause(Clause::AttachmentIsExposure) {
-                self.servers[server].cuts.record_exposure(stamp);
+    /// Runs the steps of R81: activates version 3 on all servers, passes their clocks, and activates version 4.
+    pub async fn finalize_upgrade(self: Rc<Self>, start_time: u64) {
+        self.sleep_for(start_time).await;
+        let (mut visited, mut highest) = (Vec::<Rc<Primary>>::new(), 0);
+        if !self.has_clause(Clause::R81AllServers) {
+            visited.push(self.get_primary(self.draw_below(3) as usize));
+        }
+        loop {
+            let mut primaries = self.primaries.borrow().concat();
+            primaries.retain(|primary| !visited.iter().any(|other| Rc::ptr_eq(primary, other)));
+            if primaries.is_empty() {
+                break;
             }
-            let forwarder = iterate_servers(followers).choose(&mut self.rng);
-            return self.start_round(primary, forwarder, send_output);
+            let primary = self.choose_item(&primaries);
+            self.await_hop().await;
+            self.activate_version(&primary);
+            highest = highest.max(primary.clock.get());
+            visited.push(primary);
         }
-        self.start_round(primary, None, move |cluster| {
-            cluster.expose_stamp(primary, stamp, Clause::OutputIsExposure, send_output);
-        });
+        self.has_version_3.set(true);
+        self.sleep_for(self.draw_below(self.choose_item(&[1, 1, 60]) * HOP)).await;
+        self.fetch_timestamp(0, if self.has_clause(Clause::R81Carry) { highest } else { 0 }).await;
+        self.has_version_4.set(true);
     }
 
-    /// Runs `continuation` at `forwarder`, or else at `primary` once a quorum has acknowledged its log.
-    pub fn start_round(
-        &mut self,
-        primary: PrimaryId,
-        forwarder: Option<ServerId>,
-        continuation: impl FnOnce(&mut Self) + 'static,
-    ) {
-        let (server, clock) = (self.primaries[primary].server, self.access_worker(primary).clock);
-        let configuration = get_configuration(self.get_log(primary));
-        self.servers[server].ceiling = self.servers[server].ceiling.max(clock.closed);
-        let round = Rc::new(Round {
-            primary,
-            log: self.get_log(primary).to_vec(),
-            clock,
-            forwarder,
-            acknowledgements: Cell::new(1 << server),
-            continuation: Cell::new(Some(Box::new(continuation))),
-        });
-        // The appends to the other members are lost.
-        let mut quorum = 1 << server | forwarder.map_or(0, |forwarder| 1 << forwarder);
-        quorum |= self.rng.random::<ServerSet>() & configuration.get_members();
-        while !configuration.has_quorum(quorum) {
-            quorum |=
-                1 << self.rng.random_range(0..self.servers.len()) & configuration.get_members();
+    /// Elects a primary with two votes, or with three as after a power cut, which also steps a wall clock.
+    pub async fn fail_over(self: Rc<Self>, partition: usize) {
+        self.sleep_for(self.draw_below(self.start_interval + 40 * HOP)).await;
+        let mut early_timestamp = None;
+        if !self.has_clause(Clause::R78AfterElection) {
+            early_timestamp = Some(self.fetch_timestamp(0, 0).await);
+            self.await_hop().await;
         }
-        for follower in iterate_servers(quorum & !(1 << server)) {
-            let round = round.clone();
-            self.send_message(move |cluster| cluster.handle_append(follower, round));
+        let old = self.get_primary(partition);
+        if self.draw_chance(50) {
+            self.save_log(&old);
+        }
+        let absent = self.draw_below(4) as usize;
+        let voters: Vec<usize> = (0..3).filter(|&voter| voter != absent).collect();
+        let get_position =
+            |voter: &&usize| get_log_position(&self.replicas.borrow()[partition][**voter].log);
+        let winner = *voters.iter().max_by_key(get_position).unwrap();
+        if voters.len() == 3 && !self.checks_time {
+            self.wall_clocks.borrow_mut()[self.draw_below(6) as usize].0 =
+                self.draw_below(1_000 * HOP);
+        }
+        self.count_event("failovers");
+        let primary = self.install_primary(partition, &voters, winner, old.epoch + 1);
+        if early_timestamp.is_some() || !self.has_clause(Clause::R78Fetch) {
+            primary.raise_clock(early_timestamp.unwrap_or(0));
+            primary.is_ready.set(true);
+        } else if !primary.is_legacy.get() {
+            self.start_primary(&primary);
         }
     }
 
-    /// Also stands for the image that a new member installs.
-    fn handle_append(&mut self, follower: ServerId, round: Rc<Round>) {
-        let Primary { partition, epoch, .. } = self.primaries[round.primary];
-        let replica = &self.replicas[partition][follower];
-        if replica.epoch > epoch {
+    /// The sender of the notice may resume in its epoch. Without [`Clause::R78Handover`], the notice's clock replaces the fetch.
+    pub async fn hand_over(self: Rc<Self>, partition: usize) {
+        self.sleep_for(self.draw_below(self.start_interval + 40 * HOP)).await;
+        let old = self.get_primary(partition);
+        if old.has_resigned.replace(true) {
             return;
         }
-        let crosses_epochs = get_last_position(&replica.log).0 < epoch;
-        self.resign_primary(partition, follower);
-        let replica = &mut self.replicas[partition][follower];
-        replica.epoch = epoch;
-        if get_last_position(&round.log) > get_last_position(&replica.log) {
-            replica.log.clone_from(&round.log);
+        self.save_log(&old);
+        let is_ready =
+            old.is_ready.get() && !old.is_legacy.get() && !self.has_clause(Clause::R78Handover);
+        let (clock, log, is_legacy) =
+            (old.clock.get(), old.log.borrow().clone(), old.is_legacy.get());
+        self.await_hop().await;
+        if self.draw_chance(40) {
+            self.count_event("abandoned handovers");
+            old.has_resigned.set(false);
+            self.sleep_for(self.draw_below(20 * HOP)).await;
         }
-        if self.has_clause(Clause::BatchCarriesClock) {
-            self.servers[follower].ceiling = self.servers[follower].ceiling.max(round.clock.closed);
-            self.access_replica_worker(partition, follower).clock.close_through(round.clock.closed);
-            if self.has_clause(Clause::AppendCarriesLatest) {
-                self.access_replica_worker(partition, follower).clock.raise_to(round.clock.latest);
-            }
+        let successor = (old.replica_index + 1) % 3;
+        let voters = [successor, (successor + 1 + self.draw_below(2) as usize) % 3];
+        let get_position =
+            |voter: usize| get_log_position(&self.replicas.borrow()[partition][voter].log);
+        let is_outdated = voters.iter().any(|&voter| get_position(voter) > get_log_position(&log));
+        if self.get_primary(partition).epoch != old.epoch || is_outdated {
+            return old.has_resigned.set(false);
         }
-        if crosses_epochs && self.has_clause(Clause::EpochCrossingIsExposure) {
-            let stamp = self.access_replica_worker(partition, follower).clock.latest;
-            self.servers[follower].cuts.record_exposure(stamp);
+        {
+            let replica = &mut self.replicas.borrow_mut()[partition][successor];
+            (replica.log, replica.is_legacy) = (log, replica.is_legacy && is_legacy);
         }
-        if round.forwarder == Some(follower) {
-            return round.run_continuation(self);
+        self.count_event("handovers");
+        let primary = self.install_primary(partition, &voters, successor, old.epoch + 1);
+        if is_ready {
+            primary.raise_clock(clock);
+            primary.floor.set(primary.clock.get());
+            primary.is_ready.set(true);
+        } else if !primary.is_legacy.get() {
+            self.start_primary(&primary);
         }
-        self.send_to_primary(round.primary, move |cluster| {
-            round.acknowledgements.update(|servers| servers | 1 << follower);
-            if get_configuration(&round.log).has_quorum(round.acknowledgements.get()) {
-                round.run_continuation(cluster);
-            }
-        });
-    }
-}
-
-fn update_intents(intents: &mut Vec<(TransactionId, Timestamp)>, entry: &Entry) {
-    match entry.kind {
-        EntryKind::Intent(id) => intents.push((id, entry.timestamp)),
-        EntryKind::Commit(id) | EntryKind::Release(id) => intents.retain(|intent| intent.0 != id),
-        EntryKind::Barrier | EntryKind::Configuration(_) => {}
     }
 }

@@ -1,83 +1,77 @@
-//! Virtual time: delayed actions, and actions that wait for a condition.
+//! Runs the tasks of a schedule in simulated time.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::future::{Future, poll_fn};
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
 
-use rand::Rng;
+use crate::model::{HOP, Model};
 
-use crate::cluster::{Cluster, PrimaryId};
+/// A schedule that runs longer has not finished.
+pub(crate) const END_TIME: u64 = 40_000 * HOP;
 
-/// Real time, in ticks. No server can read it.
-pub type Time = u64;
-/// The shortest message delay.
-pub const HOP_TICKS: u64 = 100;
-
-/// A step, with the share of its messages that are slow. Its successors inherit that share.
-type Action = (Box<dyn FnOnce(&mut Cluster)>, f64);
-type Condition = Box<dyn Fn(&Cluster) -> bool>;
-
-#[derive(Default)]
-pub struct Scheduler {
-    pub now: Time,
-    pub slow_share: f64,
-    queue: BTreeMap<(Time, u64), Action>,
-    action_count: u64,
-    waiters: Vec<(Condition, Action)>,
+pub(crate) struct Task {
+    pub future: Pin<Box<dyn Future<Output = ()>>>,
+    pub slow_percent: u64,
 }
 
-impl Cluster {
-    pub fn schedule_action(&mut self, delay: Time, action: impl FnOnce(&mut Self) + 'static) {
-        let scheduler = &mut self.scheduler;
-        scheduler.action_count += 1;
-        let key = (scheduler.now + delay, scheduler.action_count);
-        scheduler.queue.insert(key, (Box::new(action), scheduler.slow_share));
+impl Model {
+    pub fn spawn_task(&self, future: impl Future<Output = ()> + 'static) {
+        let mut tasks = self.tasks.borrow_mut();
+        self.timers.borrow_mut().push(Reverse((self.now.get(), tasks.len())));
+        tasks.push(Some(Task { future: Box::pin(future), slow_percent: self.slow_percent.get() }));
     }
 
-    /// Runs `action` after the delay of one message.
-    pub fn send_message(&mut self, action: impl FnOnce(&mut Self) + 'static) {
-        let is_slow = self.rng.random_bool(self.scheduler.slow_share);
-        let max_hop_count = if is_slow { self.parameters.max_hop_count } else { 2 };
-        let delay = self.rng.random_range(HOP_TICKS..max_hop_count * HOP_TICKS);
-        self.schedule_action(delay, action);
+    pub async fn sleep_for(&self, delay: u64) {
+        let mut delay = Some(delay);
+        poll_fn(|_| {
+            self.requested_delay.set(delay);
+            delay.take().map_or(Poll::Ready(()), |_| Poll::Pending)
+        })
+        .await
     }
 
-    /// Like [`Self::send_message`], but the message is lost if `primary` has resigned.
-    pub fn send_to_primary(
-        &mut self,
-        primary: PrimaryId,
-        action: impl FnOnce(&mut Self) + 'static,
-    ) {
-        self.send_message(move |cluster| cluster.wait_until(primary, |_| true, action));
+    pub async fn await_hop(&self) {
+        let range = if self.draw_chance(self.slow_percent.get()) { self.max_delay } else { HOP };
+        self.sleep_for(HOP + self.draw_below(range)).await
     }
 
-    /// Runs `action` once `condition` holds, unless `primary` resigns first.
-    pub fn wait_until(
-        &mut self,
-        primary: PrimaryId,
-        condition: impl Fn(&Self) -> bool + 'static,
-        action: impl FnOnce(&mut Self) + 'static,
-    ) {
-        let condition =
-            move |cluster: &Self| cluster.primaries[primary].is_active && condition(cluster);
-        if condition(self) {
-            return action(self);
-        }
-        let action: Action = (Box::new(action), self.scheduler.slow_share);
-        self.scheduler.waiters.push((Box::new(condition), action));
+    pub async fn wait_until(&self, condition: impl Fn() -> bool) {
+        poll_fn(|_| if condition() { Poll::Ready(()) } else { Poll::Pending }).await;
+        self.has_progress.set(true);
     }
 
-    pub fn run_until_idle(&mut self) {
-        while let Some((action, slow_share)) = self.take_next_action() {
-            self.scheduler.slow_share = slow_share;
-            action(self);
+    pub fn poll_task(&self, index: usize, waiters: &mut Vec<usize>) {
+        let mut task = self.tasks.borrow_mut()[index].take().unwrap();
+        self.slow_percent.set(task.slow_percent);
+        if task.future.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            match self.requested_delay.take() {
+                Some(delay) => {
+                    self.timers.borrow_mut().push(Reverse((self.now.get() + delay, index)))
+                }
+                None => waiters.push(index),
+            }
+            task.slow_percent = self.slow_percent.get();
+            self.tasks.borrow_mut()[index] = Some(task);
         }
     }
 
-    fn take_next_action(&mut self) -> Option<Action> {
-        if let Some(index) = self.scheduler.waiters.iter().position(|waiter| waiter.0(self)) {
-            return Some(self.scheduler.waiters.remove(index).1);
+    pub fn run_tasks(&self) {
+        let (mut waiters, mut polled) = (Vec::new(), Vec::new());
+        loop {
+            let Some(Reverse((time, index))) = self.timers.borrow_mut().pop() else { break };
+            if time > if self.has_excess_faults { END_TIME / 50 } else { END_TIME } {
+                self.is_unfinished.set(!self.has_excess_faults);
+                break;
+            }
+            self.now.set(time);
+            self.poll_task(index, &mut waiters);
+            self.has_progress.set(true);
+            while self.has_progress.replace(false) {
+                std::mem::swap(&mut waiters, &mut polled);
+                polled.drain(..).for_each(|index| self.poll_task(index, &mut waiters));
+            }
         }
-        let ((time, _), action) = self.scheduler.queue.pop_first()?;
-        self.scheduler.now = time;
-        Some(action)
+        self.tasks.take();
     }
 }

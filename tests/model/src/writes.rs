@@ -1,284 +1,338 @@
-//! Two-phase commit with locks and escrow, for writes and for reads that fall back to locks (R24, R25).
+//! Transactions with locks (R13, R24, R25, R74 to R76).
 
-use std::cell::Cell;
 use std::rc::Rc;
 
-use rand::Rng;
-
 use crate::Clause;
-use crate::cluster::{Cluster, Partition, PrimaryId, ServerId, Timestamp};
-use crate::replication::EntryKind;
-use crate::scheduler::HOP_TICKS;
-use crate::transaction::{Operation, Path, RowIndex, Transaction, TransactionId};
+use crate::model::{HOP, Model, NEVER, PARTITION_COUNT};
+use crate::partition::{Intent, Log, Primary, Record};
+use crate::transaction::{Kind, Operation, Transaction};
 
-/// The abort after this time stands for wound-wait.
-const ATTEMPT_TIMEOUT: u64 = 150 * HOP_TICKS;
-const LOST_RESOLUTION_SHARE: f64 = 0.1;
+pub(crate) const ATTEMPT_TIMEOUT: u64 = 250 * HOP;
 
-#[derive(PartialEq)]
-enum Admission {
-    Granted,
-    Waiting,
-    /// The condition of this addition is false, whichever pending ones commit.
-    Failed(RowIndex, i32),
+pub(crate) enum Verdict {
+    Wait,
+    Admit,
+    Fail(usize),
 }
 
-#[derive(Clone, Copy)]
-enum Resolution {
-    /// With the deciding server, unless the decision was recovered.
-    Commit(Timestamp, Option<ServerId>),
-    Release(Timestamp),
-}
-
-impl Cluster {
-    pub fn start_attempt(&mut self, id: TransactionId) {
-        let home = self.route_request(self.transactions[id].home_partition);
-        self.transactions[id].home = home;
-        let participants = self.list_participants(id);
-        for &partition in &participants {
-            let primary = self.route_request(partition);
-            self.send_message(move |cluster| cluster.handle_prepare(primary, id));
-        }
-        let can_decide = move |cluster: &Self| {
-            let Transaction { votes, is_decided, .. } = cluster.transactions[id];
-            (!is_decided && participants.iter().all(|&partition| votes[partition].is_some()))
-                && cluster.test_locks(home, id) != Admission::Waiting
-        };
-        self.send_message(move |cluster| {
-            cluster.wait_until(home, can_decide, move |cluster| cluster.decide_attempt(id));
-        });
-        self.schedule_action(ATTEMPT_TIMEOUT, move |cluster| cluster.abort_attempt(id));
-    }
-
-    fn list_participants(&self, id: TransactionId) -> Vec<Partition> {
-        let mut partitions = self.transactions[id].list_partitions();
-        partitions.retain(|&partition| partition != self.transactions[id].home_partition);
-        partitions
-    }
-
-    /// Applies the lock table and R13.
-    fn test_locks(&self, primary: PrimaryId, id: TransactionId) -> Admission {
-        for (row, operation) in self.iterate_share(primary, id) {
-            let intents = self.primaries[primary].intents.iter();
-            let (mut min_change, mut max_change) = (0, 0);
-            for (holder, _) in intents {
-                let Some(pending) = self.transactions[*holder].operations[row] else { continue };
-                let is_exclusive = self.orders_additions
-                    && self.has_clause(Clause::RecoveredAdditionIsExclusive)
-                    && self.primaries[primary].recovered_intents.contains(holder);
-                match (operation, pending) {
-                    (Operation::Add(_), Operation::Add(_)) if is_exclusive => {
-                        return Admission::Waiting;
+impl Model {
+    /// Returns `row` at `timestamp`. The entries below `history_start` cannot be undone.
+    pub fn compute_value(
+        &self,
+        log: &Log,
+        row: usize,
+        timestamp: u64,
+        history_start: usize,
+    ) -> i64 {
+        log.iter().enumerate().fold(
+            self.initial_stock,
+            |value, (index, (_, record))| match record {
+                Record::Commit(transaction, time)
+                    if *time <= timestamp || index < history_start =>
+                {
+                    match transaction.find_operation(row) {
+                        Some(Operation::Put(new_value)) => new_value,
+                        Some(Operation::Add(amount)) => value + amount,
+                        _ => value,
                     }
-                    (Operation::Add(_), Operation::Add(delta @ ..0)) => min_change += delta,
-                    (Operation::Add(_), Operation::Add(delta)) => max_change += delta,
-                    _ if operation.is_write() || pending.is_write() => return Admission::Waiting,
-                    _ => {}
+                }
+                _ => value,
+            },
+        )
+    }
+
+    pub fn test_locks(&self, primary: &Primary, transaction: &Transaction) -> Verdict {
+        if !primary.is_serving() {
+            return Verdict::Wait;
+        }
+        for (row, operation) in transaction.iterate_operations(primary.partition) {
+            let (mut lowest, mut highest) = (0, 0);
+            for intent in primary.intents.borrow().iter() {
+                match (intent.transaction.find_operation(row), operation) {
+                    (None, _) | (Some(Operation::Get), Operation::Get) => {}
+                    (Some(Operation::Add(amount)), Operation::Add(_)) => {
+                        (lowest, highest) = (lowest + amount.min(0), highest + amount.max(0))
+                    }
+                    _ => return Verdict::Wait,
                 }
             }
-            if let Operation::Add(delta) = operation {
-                match self.read_current_row(primary, row).map(|row| row.value + delta) {
-                    Some(value) if value + min_change >= 0 => {}
-                    Some(value) if value + max_change >= 0 => return Admission::Waiting,
-                    _ => return Admission::Failed(row, delta),
+            if let Operation::Add(amount) = operation {
+                let value = self.compute_value(&primary.log.borrow(), row, NEVER, 0) + amount;
+                if value + lowest < 0 {
+                    return if value + highest < 0 { Verdict::Fail(row) } else { Verdict::Wait };
                 }
             }
         }
-        Admission::Granted
+        Verdict::Admit
     }
 
-    /// Returns a new tick, or `None` if a condition is false.
-    fn execute_operations(&mut self, primary: PrimaryId, id: TransactionId) -> Option<Timestamp> {
-        self.expire_rows(primary, id);
-        if let Admission::Failed(row, delta) = self.test_locks(primary, id) {
-            self.report_failure(primary, id, row, delta);
-            return None;
+    pub fn read_current_rows(&self, primary: &Primary, transaction: &Transaction) {
+        for (row, _) in transaction.iterate_operations(primary.partition) {
+            transaction.set_result(row, self.compute_value(&primary.log.borrow(), row, NEVER, 0));
         }
-        for (row, _) in self.iterate_share(primary, id) {
-            self.transactions[id].results[row] = self.read_current_row(primary, row);
+    }
+
+    pub async fn finish_transaction(&self, transaction: &Rc<Transaction>) {
+        self.await_hop().await;
+        transaction.end.set(self.now.get());
+        if !transaction.has_writes() {
+            self.history.borrow_mut().push(transaction.clone());
         }
-        Some(self.tick_clock(primary))
     }
 
-    fn report_failure(&mut self, primary: PrimaryId, id: TransactionId, row: RowIndex, delta: i32) {
-        let Transaction { client, begin_time, .. } = self.transactions[id];
-        let mut failure =
-            Transaction { path: Path::Failure, client, begin_time, ..Transaction::default() };
-        failure.operations[row] = Some(Operation::FailedAdd(delta));
-        let failure = self.add_transaction(failure);
-        self.hold_output(primary, move |cluster| cluster.send_response(failure));
+    pub async fn report_failure(&self, primary: &Primary, transaction: &Transaction, row: usize) {
+        let Some(Operation::Add(amount)) = transaction.find_operation(row) else { unreachable!() };
+        let failure = Transaction::new(
+            transaction.number,
+            Kind::Failure,
+            vec![(row, Operation::FailedAdd(amount))],
+        );
+        failure.begin.set(transaction.begin.get());
+        failure.timestamp.set(primary.clock.get());
+        failure.is_legacy.set(transaction.is_legacy.get());
+        if self.confirm_output(primary).await {
+            self.finish_transaction(&failure).await;
+        }
     }
 
-    fn handle_prepare(&mut self, primary: PrimaryId, id: TransactionId) {
-        let can_execute =
-            move |cluster: &Self| cluster.test_locks(primary, id) != Admission::Waiting;
-        self.wait_until(primary, can_execute, move |cluster| {
-            let Some(vote) = cluster.execute_operations(primary, id) else { return };
-            cluster.append_entry(primary, vote, EntryKind::Intent(id));
-            let delay = cluster.rng.random_range(10 * HOP_TICKS..200 * HOP_TICKS);
-            cluster.schedule_action(delay, move |cluster| cluster.ask_home(primary, id));
-            let partition = cluster.primaries[primary].partition;
-            cluster.hold_output(primary, move |cluster| {
-                cluster.send_message(move |cluster| {
-                    cluster.transactions[id].votes[partition] = Some(vote);
-                    cluster.transactions[id].voting_servers[partition] =
-                        cluster.primaries[primary].server;
-                });
-            });
+    pub async fn prepare_intent(
+        self: Rc<Self>,
+        partition: usize,
+        transaction: Rc<Transaction>,
+        home: Rc<Primary>,
+    ) {
+        self.slow_percent.set(self.choose_item(&[
+            self.slow_percent.get(),
+            self.slow_percent.get(),
+            50,
+        ]));
+        self.await_hop().await;
+        let (primary, mut has_fetched) =
+            (self.route_request(partition), !self.has_clause(Clause::R76Participant));
+        let mut failed_row = None;
+        loop {
+            self.wait_until(|| !matches!(self.test_locks(&primary, &transaction), Verdict::Wait))
+                .await;
+            match self.test_locks(&primary, &transaction) {
+                Verdict::Fail(row) if self.has_ordered_failures => break failed_row = Some(row),
+                Verdict::Fail(row) if has_fetched || primary.is_legacy.get() => {
+                    return self.report_failure(&primary, &transaction, row).await;
+                }
+                Verdict::Fail(_) => has_fetched = self.fetch_for_primary(&primary, 0).await > 0,
+                _ => break,
+            }
+        }
+        if primary.is_legacy.get() {
+            primary.raise_clock(self.read_wall_clock(primary.host) * self.tick_size);
+        }
+        let (vote, is_legacy) = (primary.clock.get(), primary.is_legacy.get());
+        let holder = failed_row.map_or(transaction.clone(), |row| {
+            let mut guard =
+                Transaction::new(transaction.number, Kind::Locking, vec![(row, Operation::Get)]);
+            Rc::get_mut(&mut guard).unwrap().is_decided = transaction.is_decided.clone();
+            guard
         });
-    }
-
-    fn abort_attempt(&mut self, id: TransactionId) {
-        if !std::mem::replace(&mut self.transactions[id].is_decided, true) {
-            for partition in self.list_participants(id) {
-                self.send_resolution(partition, id, Resolution::Release(0));
+        let intent = Intent { transaction: holder, home: home.clone(), vote };
+        self.read_current_rows(&primary, &transaction);
+        primary.append_record(Record::Intent(intent.clone()));
+        primary.intents.borrow_mut().push(intent.clone());
+        self.spawn_task(self.clone().ask_home(primary.clone(), intent));
+        if self.confirm_output(&primary).await {
+            self.await_hop().await;
+            if !is_legacy {
+                self.activate_version(&home);
             }
+            transaction.failed_row.set(transaction.failed_row.get().or(failed_row));
+            transaction.votes.borrow_mut().push(vote);
         }
     }
 
-    fn decide_attempt(&mut self, id: TransactionId) {
-        let Transaction { home, votes, min_timestamp, path, .. } = self.transactions[id];
-        let max_vote = votes.into_iter().flatten().max();
-        let max_vote = max_vote.filter(|_| self.has_clause(Clause::TimestampExceedsVotes));
-        self.access_worker(home).clock.raise_to(max_vote.unwrap_or_default().max(min_timestamp));
-        let Some(timestamp) = self.execute_operations(home, id) else {
-            return self.abort_attempt(id);
+    /// Delivers a `Commit` or an `Abort` with the timestamp or the clock of its sender.
+    pub async fn resolve_intent(
+        self: Rc<Self>,
+        partition: usize,
+        record: Record,
+        timestamp: u64,
+        is_sender_legacy: bool,
+    ) {
+        self.await_hop().await;
+        let primary = self.get_primary(partition);
+        if !is_sender_legacy {
+            self.activate_version(&primary);
+        }
+        let (Record::Commit(transaction, _) | Record::Release(transaction)) = &record else {
+            unreachable!()
         };
-        self.transactions[id].is_decided = true;
-        if path == Path::Write {
-            self.transactions[id].timestamp = Some(timestamp);
-            self.append_entry(home, timestamp, EntryKind::Commit(id));
-        }
-        let (writers, readers): (Vec<_>, _) = (self.list_participants(id).into_iter())
-            .partition(|&partition| self.transactions[id].writes_partition(partition));
-        for partition in readers {
-            let clock = if self.has_clause(Clause::ReleaseRaisesClock) { timestamp } else { 0 };
-            self.expose_stamp(home, timestamp, Clause::ReleaseIsExposure, move |cluster| {
-                cluster.send_resolution(partition, id, Resolution::Release(clock));
-            });
-        }
-        let commit = Resolution::Commit(timestamp, Some(self.primaries[home].server));
-        let can_report = self.raise_participant_clocks(id, timestamp);
-        self.hold_output(home, move |cluster| {
-            writers
-                .into_iter()
-                .for_each(|partition| cluster.send_resolution(partition, id, commit));
-            match can_report(cluster) {
-                true => cluster.send_response(id),
-                false => {
-                    cluster.wait_until(home, can_report, move |cluster| cluster.send_response(id))
-                }
-            }
-        });
-    }
-
-    /// Asks the servers that have voted for additions to pass `timestamp`. Returns a test of whether all have
-    /// confirmed that (R39).
-    fn raise_participant_clocks(
-        &mut self,
-        id: TransactionId,
-        timestamp: Timestamp,
-    ) -> impl Fn(&Self) -> bool + use<> {
-        let awaited_count = Rc::new(Cell::new(0));
-        for partition in self.list_participants(id) {
-            let mut share = self.transactions[id].iterate_share(partition);
-            if self.orders_additions
-                && self.has_clause(Clause::ReportAwaitsClocks)
-                && share.any(|(_, operation)| matches!(operation, Operation::Add(_)))
-            {
-                awaited_count.update(|count| count + 1);
-                let (server, awaited_count) =
-                    (self.transactions[id].voting_servers[partition], awaited_count.clone());
-                self.send_message(move |cluster| {
-                    cluster.servers[server]
-                        .workers
-                        .iter_mut()
-                        .for_each(|worker| worker.clock.raise_to(timestamp));
-                    cluster.send_message(move |_| awaited_count.update(|count| count - 1));
-                });
-            }
-        }
-        move |_| awaited_count.get() == 0
-    }
-
-    fn send_resolution(&mut self, partition: Partition, id: TransactionId, resolution: Resolution) {
-        if self.rng.random_bool(LOST_RESOLUTION_SHARE) {
+        let Some(index) = primary.find_intent(transaction).filter(|_| !primary.has_resigned.get())
+        else {
             return;
+        };
+        primary.intents.borrow_mut().remove(index);
+        if matches!(record, Record::Release(_)) || self.has_clause(Clause::R74CommitRaises) {
+            primary.raise_clock(timestamp);
         }
-        let power_cut_count = self.power_cut_count;
-        self.send_message(move |cluster| {
-            let primary = cluster.route_request(partition);
-            if cluster.has_intent(primary, id) && cluster.power_cut_count == power_cut_count {
-                cluster.resolve_intent(primary, id, resolution);
-            }
-        });
-    }
-
-    fn resolve_intent(&mut self, primary: PrimaryId, id: TransactionId, resolution: Resolution) {
-        match resolution {
-            Resolution::Commit(timestamp, decider) => {
-                if self.has_clause(Clause::CommitRaisesClock) {
-                    self.access_worker(primary).clock.raise_to(timestamp);
-                }
-                let clock = match self.has_clause(Clause::EarlyForeignCommitFailsRead) {
-                    true => self.read_clock(primary),
-                    false => self.servers[self.primaries[primary].server].cuts.floor,
-                };
-                self.access_worker(primary).received_commits.push((decider, clock));
-                self.append_entry(primary, timestamp, EntryKind::Commit(id));
-            }
-            Resolution::Release(timestamp) => {
-                self.access_worker(primary).clock.raise_to(timestamp);
-                self.append_entry(primary, timestamp, EntryKind::Release(id));
-            }
-        }
-    }
-
-    pub fn has_intent(&self, primary: PrimaryId, id: TransactionId) -> bool {
-        self.primaries[primary].intents.iter().any(|intent| intent.0 == id)
+        primary.append_record(record);
     }
 
     /// Applies R10. No decision lists an intent that only reads, so its answer is "aborted".
-    pub fn ask_home(&mut self, primary: PrimaryId, id: TransactionId) {
-        let partition = self.primaries[primary].partition;
-        if !self.has_intent(primary, id) || primary != self.get_current_primary(partition) {
-            return;
-        }
-        self.schedule_action(ATTEMPT_TIMEOUT, move |cluster| cluster.ask_home(primary, id));
-        self.send_message(move |cluster| {
-            let home = cluster.route_request(cluster.transactions[id].home_partition);
-            let has_ended = move |cluster: &Self| {
-                cluster.transactions[id].is_decided || cluster.transactions[id].home != home
+    pub async fn ask_home(
+        self: Rc<Self>,
+        primary: Rc<Primary>,
+        Intent { transaction, home: starter, .. }: Intent,
+    ) {
+        let partition = primary.partition;
+        self.sleep_for(self.draw_below(self.choose_item(&[10, 200]) * HOP)).await;
+        while primary.find_intent(&transaction).is_some()
+            && self.get_primary(partition).epoch == primary.epoch
+        {
+            let (home, is_legacy) =
+                (self.route_request(starter.partition), primary.is_legacy.get());
+            self.await_hop().await;
+            if !is_legacy {
+                self.activate_version(&home);
+            }
+            self.wait_until(|| home.epoch != starter.epoch || transaction.is_decided.get()).await;
+            if home.epoch < starter.epoch || !home.is_serving() {
+                self.sleep_for(5 * HOP).await;
+                continue;
+            }
+            let is_decision = |entry: &(u64, Record)| matches!(&entry.1, Record::Commit(decided, _) if decided.number == transaction.number);
+            let (record, timestamp) = if transaction.writes_partition(partition)
+                && home.log.borrow().iter().any(is_decision)
+            {
+                (
+                    Record::Commit(transaction.clone(), transaction.timestamp.get()),
+                    transaction.timestamp.get(),
+                )
+            } else {
+                let clock =
+                    if self.has_clause(Clause::R74InquiryRaises) { home.clock.get() } else { 0 };
+                (Record::Release(transaction.clone()), clock)
             };
-            cluster.wait_until(home, has_ended, move |cluster| {
-                let resolution = cluster.answer_inquiry(home, partition, id);
-                cluster.hold_output(home, move |cluster| {
-                    cluster.send_resolution(partition, id, resolution)
-                });
-            });
-        });
+            let is_home_legacy = home.is_legacy.get();
+            if self.confirm_output(&home).await {
+                self.clone().resolve_intent(partition, record, timestamp, is_home_legacy).await;
+            }
+        }
     }
 
-    fn answer_inquiry(
-        &mut self,
-        home: PrimaryId,
-        partition: Partition,
-        id: TransactionId,
-    ) -> Resolution {
-        let transaction = &self.transactions[id];
-        match self.get_log(home).iter().find(|entry| entry.kind == EntryKind::Commit(id)) {
-            Some(decision) if transaction.writes_partition(partition) => {
-                let is_decider = transaction.home == home
-                    || !self.has_clause(Clause::RecoveredDecisionIsForeign);
-                Resolution::Commit(
-                    decision.timestamp,
-                    is_decider.then_some(self.primaries[home].server),
-                )
+    /// Awaits the votes, the fetch and the home's locks. Returns `Verdict::Wait` if the attempt must abort.
+    pub async fn await_verdict(
+        self: &Rc<Self>,
+        home: &Rc<Primary>,
+        transaction: &Rc<Transaction>,
+    ) -> Verdict {
+        let participant_count = transaction.list_partitions().len() - 1;
+        let deadline = self.now.get() + ATTEMPT_TIMEOUT;
+        let needs_fetch = self.has_clause(match participant_count {
+            _ if !transaction.has_writes() => Clause::R75LockedRead,
+            0 => Clause::R75SinglePartition,
+            _ => Clause::R75MultiPartition,
+        });
+        if !self.has_clause(Clause::R76Home)
+            && let failure @ Verdict::Fail(_) = self.test_locks(home, transaction)
+        {
+            return failure;
+        }
+        let model = self.clone();
+        self.spawn_task(async move { model.sleep_for(ATTEMPT_TIMEOUT).await });
+        let skips_fetch = self.has_ordered_failures && !self.has_clause(Clause::R76Guards);
+        if skips_fetch {
+            let has_all_votes = || transaction.votes.borrow().len() == participant_count;
+            self.wait_until(|| self.now.get() >= deadline || has_all_votes()).await;
+        }
+        if needs_fetch
+            && !home.is_legacy.get()
+            && !(skips_fetch && transaction.failed_row.get().is_some())
+        {
+            self.fetch_for_primary(home, 0).await;
+        }
+        loop {
+            self.wait_until(|| {
+                self.now.get() >= deadline
+                    || transaction.votes.borrow().len() == participant_count
+                        && !matches!(self.test_locks(home, transaction), Verdict::Wait)
+            })
+            .await;
+            let is_upgraded = !home.is_legacy.get();
+            if self.now.get() >= deadline {
+                return Verdict::Wait;
             }
-            _ if self.has_clause(Clause::InquiryRaisesClock) => {
-                Resolution::Release(self.read_clock(home))
+            if self.has_clause(Clause::R74AboveVotes) {
+                transaction.votes.borrow().iter().for_each(|&vote| home.raise_clock(vote));
             }
-            _ => Resolution::Release(0),
+            if !is_upgraded {
+                home.raise_clock(self.read_wall_clock(home.host) * self.tick_size);
+            } else if (home.clock.get() + 1).is_multiple_of(self.tick_size)
+                && self.has_clause(Clause::R74Counter)
+            {
+                self.count_event("exhausted ticks");
+                self.fetch_for_primary(home, home.clock.get()).await;
+                continue;
+            }
+            return transaction
+                .failed_row
+                .get()
+                .map_or_else(|| self.test_locks(home, transaction), Verdict::Fail);
+        }
+    }
+
+    pub async fn run_locking(self: &Rc<Self>, transaction: &Rc<Transaction>) {
+        let home = self.route_request(transaction.operations[0].0 % PARTITION_COUNT);
+        let mut participants = transaction.list_partitions();
+        participants.retain(|&partition| partition != home.partition);
+        for &partition in &participants {
+            self.spawn_task(self.clone().prepare_intent(
+                partition,
+                transaction.clone(),
+                home.clone(),
+            ));
+        }
+        self.await_hop().await;
+        let verdict = self.await_verdict(&home, transaction).await;
+        transaction.is_decided.set(true);
+        let is_legacy = home.is_legacy.get();
+        let send_resolution = |partition, record, timestamp| {
+            self.spawn_task(self.clone().resolve_intent(partition, record, timestamp, is_legacy))
+        };
+        if !matches!(verdict, Verdict::Admit) {
+            let (release, clock) = (Record::Release(transaction.clone()), home.clock.get());
+            participants.iter().for_each(|&other| send_resolution(other, release.clone(), clock));
+            if transaction.failed_row.get().is_some() && matches!(verdict, Verdict::Fail(_)) {
+                self.count_event("ordered failures");
+            }
+            if let Verdict::Fail(row) = verdict {
+                self.report_failure(&home, transaction, row).await;
+            }
+            return;
+        }
+        let timestamp = home.clock.get() + 1;
+        home.raise_clock(timestamp);
+        transaction.timestamp.set(timestamp);
+        self.read_current_rows(&home, transaction);
+        if transaction.has_writes() {
+            home.append_record(Record::Commit(transaction.clone(), timestamp));
+        }
+        for &partition in participants.iter().filter(|&&other| !transaction.writes_partition(other))
+        {
+            let clock = if self.has_clause(Clause::R74ReleaseRaises) { timestamp } else { 0 };
+            send_resolution(partition, Record::Release(transaction.clone()), clock); // Before the round of R2.
+        }
+        if self.confirm_output(&home).await {
+            for &partition in
+                participants.iter().filter(|&&other| transaction.writes_partition(other))
+            {
+                if self.draw_chance(self.commit_loss_percent) {
+                    self.count_event("lost commit messages");
+                } else {
+                    send_resolution(
+                        partition,
+                        Record::Commit(transaction.clone(), timestamp),
+                        timestamp,
+                    );
+                }
+            }
+            self.finish_transaction(transaction).await;
         }
     }
 }

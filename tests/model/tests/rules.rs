@@ -3,89 +3,97 @@
 use std::collections::BTreeMap;
 
 use clap::ValueEnum;
-use stampede_model::{Clause, FIRST_ORDERED_SEED, Path, run_schedule};
+use stampede_model::{Clause, FIRST_FOCUSED_SEED, FIRST_SEQUENCER_SEED, Violation, run_schedule};
 
-const SEED_COUNT: u64 = 50_000;
+/// The seeds that run from each of 0, [`FIRST_FOCUSED_SEED`] and [`FIRST_SEQUENCER_SEED`].
+const SEED_COUNTS: [u64; 3] = [15_000, 2500, 2500];
+/// The kinds of transactions, faults and rare steps that the model counts.
+const EVENT_KIND_COUNT: usize = 25;
 
-/// Returns a seed that breaks a promise without `clause`. After a change of the model, find a new one with
-/// `stampede-model 0 --count 30000000 --without CLAUSE`.
-fn get_counterexample_seed(clause: Clause) -> Option<u64> {
-    Some(match clause {
-        Clause::TimestampExceedsVotes => 48,
-        Clause::ExpiryTakesTick => 120,
-        Clause::CommitRaisesClock => 65,
-        Clause::ReleaseRaisesClock => 153,
-        Clause::InquiryRaisesClock => 1_441,
-        Clause::PastRowFailsValidation => 4_564,
-        Clause::FeedSortsChanges => 87,
-        Clause::FeedAwaitsIntents => 2_857,
-        Clause::TrimRaisesFloor => 1_003,
-        Clause::AttachRaisesFloor => 1_526,
-        Clause::RangeListsDeletedRows => 151,
-        Clause::RangeAwaitsInserts => 4_296,
-        Clause::ReadClosesTimestamp => 41,
-        Clause::ReadAwaitsIntents => 9,
-        Clause::ReadAwaitsRound => 666,
-        Clause::OverdueRowIsNotHidden => 8,
-        Clause::OverdueRowIsNotReturned => 624,
-        Clause::BatchCarriesClock => 1_271,
-        Clause::VoteCarriesClock => 1_271,
-        Clause::RestartUsesCeiling => 1_672,
-        Clause::LogRaisesClock => 110,
-        Clause::MoveCarriesClock => 53_337,
-        Clause::ProbeAwaitsIntents => 972,
-        Clause::SnapshotUsesMaximum => 1_861,
-        Clause::SnapshotKeepsEpoch => 45_373,
-        Clause::RequestCarriesTimestamp => 18,
-        Clause::CloseRaisesClocks => 15_347,
-        Clause::OutputIsExposure => 202,
-        Clause::ReleaseIsExposure => 2_171,
-        Clause::AttachmentIsExposure => 224,
-        Clause::EpochCrossingIsExposure => 22_079_777,
-        Clause::AppendCarriesLatest => 3_243_532,
-        Clause::AllMembersSeal => 14_516,
-        Clause::MembersAgree => 663,
-        Clause::CutFollowsArrival => 100,
-        Clause::ParticipantIsMember => 4_238,
-        Clause::MemberIsProcess => 9_369_088,
-        Clause::ForeignCommitFailsRead => 22_050,
-        Clause::EarlyForeignCommitFailsRead => 913_674,
-        Clause::RecoveredDecisionIsForeign => 13_617_074,
-        Clause::QuietProbeFindsNoIntent => 190_774,
-        Clause::QuietProbeIsExposure => 766,
-        Clause::QuietReadFindsNoIntent => 29_368,
-        Clause::QuietReadFindsNoChange => 1_630,
-        Clause::QuietReadKeepsEpoch => 150_560,
-        Clause::ReportAwaitsClocks => FIRST_ORDERED_SEED + 2_297,
-        Clause::RecoveredAdditionIsExclusive => FIRST_ORDERED_SEED + 83_895,
-        Clause::CopyHoldsIndex => 424,
-        Clause::CutUsesMinimum => 615,
-        // See `journal/decisions/timestamp-model.md`.
-        Clause::ElectionIsExposure
-        | Clause::ResignationIsExposure
-        | Clause::SealPrecedesNextClose
-        | Clause::MembersHoldQuorum => return None,
-    })
+/// Returns a seed that breaks a promise without `clause`, and that promise. After a change of the model, find a new
+/// seed with `stampede-model FIRST_SEED --count 2000000 --without CLAUSE`.
+fn get_counterexample(clause: Clause) -> (u64, Violation) {
+    match clause {
+        Clause::R71Increment => (11, Violation::Serializability),
+        Clause::R71Ceiling => (153, Violation::Serializability),
+        Clause::R71FiveMembers => (11, Violation::Liveness),
+        Clause::R72LowerQuorum => (105, Violation::Serializability),
+        Clause::R72UpperQuorum => (207, Violation::Serializability),
+        Clause::R72LaterFetch => (667, Violation::Serializability),
+        Clause::R73SameConfiguration => (FIRST_SEQUENCER_SEED + 6, Violation::FetchOrder),
+        Clause::R73JointOldHalf => (FIRST_SEQUENCER_SEED + 1_183, Violation::FetchOrder),
+        Clause::R73JointNewHalf => (FIRST_SEQUENCER_SEED + 64, Violation::FetchOrder),
+        Clause::R73Transfer => (FIRST_SEQUENCER_SEED + 230, Violation::FetchOrder),
+        Clause::R73Saved => (FIRST_SEQUENCER_SEED + 20_179, Violation::FetchOrder),
+        Clause::R74Counter => (387_812, Violation::Serializability),
+        Clause::R74AboveVotes => (4_973, Violation::Serializability),
+        Clause::R74CommitRaises => (79_873, Violation::Serializability),
+        Clause::R74ReleaseRaises => (1_847, Violation::Serializability),
+        Clause::R74InquiryRaises => (13_747, Violation::Serializability),
+        Clause::R75MultiPartition => (24, Violation::Serializability),
+        Clause::R75SinglePartition => (206, Violation::Serializability),
+        Clause::R75LockedRead => (10_529, Violation::Serializability),
+        Clause::R76Participant => (9_022, Violation::Serializability),
+        Clause::R76Home => (79_103, Violation::Serializability),
+        Clause::R76Guards => (246_156, Violation::Serializability),
+        Clause::R77Fetch => (19, Violation::Serializability),
+        Clause::R77Raise => (200, Violation::Serializability),
+        Clause::R77Wait => (112, Violation::Serializability),
+        Clause::R77Round => (75, Violation::Serializability),
+        Clause::R77Floor => (1_000, Violation::Serializability),
+        Clause::R78Fetch => (FIRST_FOCUSED_SEED + 6_814, Violation::Serializability),
+        Clause::R78AfterElection => (FIRST_FOCUSED_SEED + 47_728, Violation::Serializability),
+        Clause::R78Handover => (FIRST_FOCUSED_SEED + 70_556, Violation::Serializability),
+        Clause::R79LowestVote => (567, Violation::Replay),
+        Clause::R79Round => (120, Violation::ResolvedTimestamp),
+        Clause::R80TwoClocks => (5, Violation::CommitTime),
+        Clause::R80OtherZone => (5, Violation::CommitTime),
+        Clause::R81Locks => (84, Violation::Serializability),
+        Clause::R81Carry => (48, Violation::Serializability),
+        Clause::R81AllServers => (441, Violation::Serializability),
+        Clause::R81OldClocks => (234_590, Violation::Replay),
+        Clause::R82Raise => (662, Violation::Serializability),
+        Clause::R82Undecided => (112, Violation::Serializability),
+        Clause::R82Starter => (59_593, Violation::Replay),
+        Clause::R83LowestVote => (113, Violation::Replay),
+        Clause::R83SameTimestamp => (46, Violation::Replay),
+        Clause::R83Floor => (113, Violation::Replay),
+        Clause::R84Reports => (FIRST_SEQUENCER_SEED + 82, Violation::FetchOrder),
+        Clause::R84ActiveMajority => (FIRST_SEQUENCER_SEED + 441, Violation::FetchOrder),
+        Clause::R84ExtraDisk => (FIRST_SEQUENCER_SEED + 409, Violation::FetchOrder),
+        Clause::R84Record => (FIRST_SEQUENCER_SEED + 6_352, Violation::FetchOrder),
+        Clause::R84Session => (FIRST_SEQUENCER_SEED + 5_343, Violation::FetchOrder),
+        Clause::R84NewestConfiguration => (FIRST_SEQUENCER_SEED + 643_294, Violation::FetchOrder),
+        Clause::R84Save => (FIRST_SEQUENCER_SEED + 97_673, Violation::FetchOrder),
+        Clause::R85Adopt => (FIRST_SEQUENCER_SEED + 88, Violation::FetchOrder),
+    }
 }
 
 #[test]
 fn rules_keep_their_promises_on_every_path() {
-    let mut path_counts = BTreeMap::<Path, u64>::new();
-    for seed in (0..SEED_COUNT).chain(FIRST_ORDERED_SEED..FIRST_ORDERED_SEED + SEED_COUNT / 2) {
-        let report = run_schedule(seed, None);
-        assert!(report.violations.is_empty(), "seed {seed}: {report}");
-        report.iterate_paths().for_each(|path| *path_counts.entry(path).or_default() += 1);
+    let mut event_counts = BTreeMap::<&str, u64>::new();
+    for (first_seed, count) in
+        [0, FIRST_FOCUSED_SEED, FIRST_SEQUENCER_SEED].into_iter().zip(SEED_COUNTS)
+    {
+        for seed in first_seed..first_seed + count {
+            let report = run_schedule(seed, None);
+            assert!(report.violations.is_empty(), "seed {seed}: {report}");
+            report
+                .event_counts
+                .into_iter()
+                .for_each(|(name, count)| *event_counts.entry(name).or_default() += count);
+        }
     }
-    assert_eq!(path_counts.len(), Path::StaleRead as usize + 1, "{path_counts:?}");
-    assert!(path_counts.values().all(|&count| count > SEED_COUNT / 100), "{path_counts:?}");
+    assert_eq!(event_counts.len(), EVENT_KIND_COUNT, "{event_counts:?}");
+    assert!(event_counts.values().all(|&count| count >= 100), "{event_counts:?}");
 }
 
 #[test]
 fn removed_clause_breaks_a_promise() {
     for &clause in Clause::value_variants() {
-        let Some(seed) = get_counterexample_seed(clause) else { continue };
+        let (seed, expected) = get_counterexample(clause);
         let [intact, weakened] = [None, Some(clause)].map(|removed| run_schedule(seed, removed));
         assert!(intact.violations.is_empty(), "seed {seed}: {intact}");
-        assert!(!weakened.violations.is_empty(), "seed {seed} does not need {clause:?}");
+        assert!(weakened.violations.contains(&expected), "seed {seed} does not need {clause:?}");
     }
 }

@@ -126,6 +126,7 @@ struct ServerIo<'a> {
     responses: &'a mut Vec<u8>,
     cost: &'a mut Cost,
     synced_sequence: Option<u64>,
+    has_sequencer_record: bool,
 }
 
 impl ServerIo<'_> {
@@ -163,6 +164,10 @@ impl TurnIo for ServerIo<'_> {
     fn persist_batch(&mut self, _: &Worker, batch: DiskBatch) {
         self.cost.disk_bytes += batch.records.len();
         self.synced_sequence = Some(batch.sequence);
+    }
+
+    fn persist_sequencer_record(&mut self, _: Vec<u8>) {
+        self.has_sequencer_record = true;
     }
 
     fn transmit_output(&mut self, output: Output<'_>) {
@@ -204,7 +209,7 @@ impl Cluster {
             let settings = Settings { durability, ..Settings::default() };
             let (incarnation, seed) = (Incarnation(1), index as u64);
             let options = WorkerOptions {
-                cuts: Default::default(),
+                clock_gain_us: Default::default(),
                 reserved_fetch_bytes: Default::default(),
                 output_bytes: Default::default(),
                 settings,
@@ -213,6 +218,8 @@ impl Cluster {
                 worker_index: 0,
                 seed,
                 cluster_record: None,
+                sequencer: Default::default(),
+                sequencer_record: None,
             };
             Worker::new(options, Timestamp(0)).expect("there is no record to load")
         };
@@ -331,9 +338,13 @@ impl Cluster {
             responses: &mut self.responses,
             cost: &mut self.cost,
             synced_sequence: None,
+            has_sequencer_record: false,
         };
         worker.set_unix_time(Duration::from_micros(START_UNIX_US + self.now.0));
         worker.run_turn(self.now, &mut io);
+        if io.has_sequencer_record {
+            worker.handle_sequencer_record_saved();
+        }
         if let Some(sequence) = io.synced_sequence {
             worker.handle_synced(SyncReport { sequence, ..SyncReport::default() });
         }

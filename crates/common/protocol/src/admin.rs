@@ -5,6 +5,7 @@ mod headroom;
 pub mod latency;
 pub mod layout;
 pub mod problems;
+pub mod sequencer;
 pub mod snapshot;
 pub mod spread;
 pub mod status;
@@ -113,6 +114,9 @@ pub enum PlannerRequest {
     FinalizeUpgrade,
     /// Sent by a starting server. Its copies are not rebuilt elsewhere while it advances.
     ReportLoadProgress(ServerId, LoadProgress),
+    /// Replaces the sequencer unless it completes a fetch, on the operator's statement that all missing servers have
+    /// stopped (R85). Answered once a fetch has ended.
+    RecoverSequencer,
 }
 
 /// How much of its images and its log a starting server has loaded.

@@ -41,7 +41,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The range of this release.
-    pub const SUPPORTED: Self = Self { min: ClusterVersion::SECOND, max: ClusterVersion::THIRD };
+    pub const SUPPORTED: Self = Self { min: ClusterVersion::SECOND, max: ClusterVersion::FOURTH };
     /// The range of the release to which tests upgrade.
     pub const TEST: Self = Self { min: Self::SUPPORTED.max, max: ClusterVersion::TEST };
 

@@ -13,9 +13,11 @@ use crate::admin::activity::Activity;
 use crate::admin::status::{HotRow, InDoubtRow, MovePhase};
 use crate::cluster_version::{ClusterVersion, ServerVersions};
 use crate::feed::{FeedBacklog, FeedId};
+use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, Incarnation, LogPosition, PartitionId, ServerId};
 use crate::peer::GrowthLimit;
 use crate::routing::{Route, ServerInfo};
+use crate::sequencer::SequencerStatus;
 use crate::time::Timestamp;
 use crate::wall_clock::{ClockErrors, TimeQuery};
 
@@ -189,6 +191,9 @@ pub struct ServerReport {
     pub clock_errors: Option<ClockErrors>,
     /// The backlogs of its primaries.
     pub feed_backlogs: Vec<FeedBacklog>,
+    /// Its part in the sequencer.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub sequencer: SequencerStatus,
 }
 
 impl ServerReport {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stampede_mutation::is_mutated;
 
 use crate::frame::{decode, read_trailing_field};
 use crate::handshake::AccessLevel;
@@ -30,7 +29,8 @@ pub struct ReaderRecord {
     /// cluster version 2.
     #[serde(deserialize_with = "read_trailing_field")]
     pub history: Vec<(LogIndex, u64)>,
-    /// The processes of those primaries, each with a timestamp that it has issued above all earlier entries.
+    /// The processes of those primaries, each with a timestamp that it has issued above all earlier entries. Only
+    /// servers of release 0.3.0 read it, so it is empty from cluster version 3 on.
     #[serde(deserialize_with = "read_trailing_field")]
     pub processes: Vec<(Incarnation, CommitTimestamp)>,
 }
@@ -40,19 +40,6 @@ impl ReaderRecord {
     pub fn from_mutation(mutation: Mutation) -> Option<Self> {
         (mutation.space == Space::Metadata && mutation.group == LOG_READERS_GROUP)
             .then(|| mutation.value.and_then(|value| decode(value).ok()).unwrap_or_default())
-    }
-
-    /// Returns whether the sorted `members` of a cut at `timestamp` include every primary since before the cut.
-    pub fn has_only_member_primaries(
-        &self,
-        timestamp: CommitTimestamp,
-        members: &[Incarnation],
-    ) -> bool {
-        (self.processes.iter().rev())
-            .take_while(|(process, _)| {
-                members.binary_search(process).is_ok() || is_mutated("successor-lists-any-cut")
-            })
-            .any(|&(_, start)| start <= timestamp)
     }
 
     /// Returns the id of the primary that has logged the entry `index`, or 0.
@@ -65,6 +52,8 @@ impl ReaderRecord {
 }
 
 /// Asks a primary for its next entries, and renews the reader's lease.
+///
+/// Release 0.3.0 appends three fields, which are ignored. A new field must follow their positions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRead {
     /// A random number that names the lease.
@@ -75,7 +64,7 @@ pub struct LogRead {
     pub retained_index: LogIndex,
     /// The page ends with the entry that reaches this size.
     pub max_bytes: u32,
-    /// The primary raises its clock to this timestamp, so that a slow clock delays no cut (R27).
+    /// Below cluster version 3, the primary raises its clock to this timestamp, so that a slow clock delays no cut (R27).
     pub min_timestamp: CommitTimestamp,
     /// The only tables whose rows are returned. If it is empty, all records are, which needs the admin token.
     pub tables: Vec<String>,
@@ -85,18 +74,11 @@ pub struct LogRead {
     /// Whether the reader keeps running and resumes after an interruption. No other reader takes its lease.
     #[serde(deserialize_with = "read_trailing_field")]
     pub is_resumable: bool,
-    /// The lowest timestamp in [`LogPage::certified_cuts`].
-    #[serde(deserialize_with = "read_trailing_field")]
-    pub min_cut: CommitTimestamp,
-    /// Whether the servers should run cuts for a while (R30).
-    #[serde(deserialize_with = "read_trailing_field")]
-    pub demands_cuts: bool,
-    /// Whether the reader finds no certified cut at the usual period, so that the servers should wait longer for each other.
-    #[serde(deserialize_with = "read_trailing_field")]
-    pub is_cut_overdue: bool,
 }
 
 /// The answer to a [`LogRead`]. It leaves under R2, so its entries are committed.
+///
+/// Release 0.3.0 appends an optional list, which is ignored. A new field must follow its position.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogPage<'a> {
     /// The cluster of the primary.
@@ -118,10 +100,6 @@ pub struct LogPage<'a> {
     /// Servers that return to old disks repeat indexes and epochs, but not these. It is `None` below cluster version 2.
     #[serde(deserialize_with = "read_trailing_field")]
     pub history_ids: Option<[u64; 2]>,
-    /// Recent cuts up to `resolved_timestamp`, in ascending order, whose members include every primary of the
-    /// partition since before the cut (R32). It is `None` below cluster version 2.
-    #[serde(deserialize_with = "read_trailing_field")]
-    pub certified_cuts: Option<Vec<crate::cut::Cut>>,
 }
 
 /// A range of timestamps, at each of which the captured records yield the state of the whole cluster.

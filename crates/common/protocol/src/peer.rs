@@ -6,13 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::{COMMIT_MESSAGE_TAG, ClockFloor, CommitMessage};
 use crate::control::{AgentMessage, PlannerMessage};
-use crate::cut::CutNotice;
 use crate::frame::{Frame, FrameBody, FrameError, encode, read_trailing_field};
 use crate::id::{PartitionId, ServerId};
 use crate::image::{ImageMessage, ImageRequest};
-use crate::membership::Member;
 use crate::replication::ReplicationMessage;
 use crate::routing::Route;
+use crate::sequencer::SequencerMessage;
 use crate::time::Timestamp;
 use crate::wall_clock::WallClockReading;
 
@@ -47,14 +46,16 @@ pub enum PeerMessage<'a> {
     RequestCallback(u64),
     /// A [`Self::Agent`] from the planner for this server, which the planner does not reach.
     RelayedAgent(Relay, ServerId, AgentMessage),
-    /// For any worker of the server.
-    Cut(CutNotice),
-    /// Asks for a [`Self::ClockRaised`] with the same content.
+    /// A notice of the cuts of release 0.3.0, which is ignored. Its fields are not decoded.
+    RetiredCut,
+    /// A home of release 0.3.0 holds a commit until it gets a [`Self::ClockRaised`] with the same content.
     RaiseClock(ClockFloor),
-    /// All workers of the sender issue only higher timestamps from now on.
+    /// Answers [`Self::RaiseClock`].
     ClockRaised(ClockFloor),
-    /// A [`Self::Cut`] of this process for this server, which it does not reach. It needs cluster version 2.
-    RelayedCut(Member, ServerId, CutNotice),
+    /// Like [`Self::RetiredCut`].
+    RetiredRelayedCut,
+    /// For any worker of the server. It needs cluster version 3.
+    Sequencer(SequencerMessage),
     /// For the primary of the addressed data partition. It has its own encoding.
     #[serde(skip)]
     Commit(Relay, CommitMessage<'a>),

@@ -6,7 +6,6 @@
 mod agreed_clock;
 mod byte_queue;
 mod coverage_marks;
-mod cuts;
 mod disk_batch;
 mod fetch;
 mod hash_index;
@@ -22,9 +21,8 @@ mod turn;
 pub use agreed_clock::{AgreedClock, TimeReference, select_panel};
 pub use byte_queue::ByteQueue;
 pub use coverage_marks::CoverageMarks;
-pub use cuts::{CutBarrier, CutInput, CutStatus, MAX_CUT_PERIOD, MIN_CUT_PERIOD, SharedCuts};
 pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, SyncReport};
-pub use fetch::{FetchQueue, FetchTicket, Fetches};
+pub use fetch::{FetchQueue, FetchTicket, Fetches, TimestampSource};
 pub use hash_index::{HashIndex, KeyHash};
 pub use lifetime_clock::{LifetimeClock, RateSample};
 pub use memory_share::MemoryShare;

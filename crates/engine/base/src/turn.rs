@@ -1,21 +1,25 @@
 //! What every state machine of a worker reads during one turn of its loop.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use stampede_mutation::is_mutated;
 use stampede_protocol::commit::CommitClock;
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::GrowthLimit;
+use stampede_protocol::sequencer::Tick;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::wall_clock::{ClockErrors, MAX_COMMIT_CLOCK_LEAD, WallClockReading};
 
 use crate::{
-    AgreedClock, CoverageMarks, CutStatus, Fetches, LifetimeClock, MIN_CUT_PERIOD, MemoryShare,
-    Pressure, RateSample, Resources, Settings, SharedCuts, TimeReference, TransactionMetrics,
+    AgreedClock, CoverageMarks, Fetches, LifetimeClock, MemoryShare, Pressure, RateSample,
+    Resources, Settings, TimeReference, TimestampSource, TransactionMetrics,
 };
+
+/// An expiry needs this many timestamps left in the tick: for its own `on_expire`, and for the commit that has met it.
+const EXPIRY_TIMESTAMP_RESERVE: u64 = Tick::TIMESTAMP_COUNT / 4;
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
 pub struct Turn {
@@ -35,14 +39,12 @@ pub struct Turn {
     pub commit_clock: CommitClock,
     /// The requests to the sequencer, and their results.
     pub fetches: Fetches,
+    /// What raises `commit_clock`.
+    pub timestamp_source: TimestampSource,
     /// A restart election in which this server votes raises the winner's clock at least to this (R28).
     pub durable_ceiling: CommitTimestamp,
-    /// The cuts of the server, which all of its workers share.
-    pub cuts: Arc<SharedCuts>,
-    /// The lowest commit of this worker that the clock of a participant with a feed may not have passed (R39).
-    pub hidden_timestamp: Option<CommitTimestamp>,
-    /// A recent copy of the status of the cuts.
-    pub cut_status: CutStatus,
+    /// What `lifetime_clock` subtracts from the monotonic time. All workers of the server share it.
+    pub clock_gain_us: Arc<AtomicU64>,
     /// This server process.
     pub member: Member,
     /// The index of this worker.
@@ -82,10 +84,9 @@ impl Turn {
             lifetime_clock: LifetimeClock::new(now),
             commit_clock: CommitClock::default(),
             fetches: Fetches::default(),
+            timestamp_source: TimestampSource::WallClock,
             durable_ceiling: CommitTimestamp::ZERO,
-            cuts: Arc::default(),
-            hidden_timestamp: None,
-            cut_status: CutStatus::default(),
+            clock_gain_us: Arc::default(),
             member,
             worker_index,
             settings,
@@ -104,10 +105,11 @@ impl Turn {
     pub fn advance_time(&mut self, now: Timestamp) {
         self.agreed_clock.follow_host_drift(now, &self.settings);
         self.unix_time = self.agreed_clock.get_unix_time(now, &self.settings);
-        if self.agreed_clock.has_agreement() {
+        if self.timestamp_source == TimestampSource::WallClock && self.agreed_clock.has_agreement()
+        {
             self.advance_commit_clock(now);
         }
-        self.lifetime_clock.advance_time(now, &self.cuts.clock_gain_us);
+        self.lifetime_clock.advance_time(now, &self.clock_gain_us);
         self.now = now;
     }
 
@@ -162,39 +164,55 @@ impl Turn {
         });
     }
 
-    /// Returns a timestamp above all that this worker has issued or seen, and above the server's floor (R30, R39).
+    /// Returns the commit time of the present. The commit clock of an idle worker may be hours old (R74).
+    pub fn estimate_commit_time(&self) -> CommitTimestamp {
+        self.commit_clock.get_latest().max(CommitTimestamp::from_unix_time(self.unix_time))
+    }
+
+    /// Returns how many timestamps the worker may issue before its next fetch (R74).
+    #[inline]
+    fn count_free_timestamps(&self) -> u64 {
+        if self.timestamp_source == TimestampSource::WallClock
+            || stampede_mutation::is_mutated("timestamp-leaves-its-tick")
+        {
+            return u64::MAX;
+        }
+        Tick::TIMESTAMP_COUNT - 1 - self.commit_clock.get_latest().0 % Tick::TIMESTAMP_COUNT
+    }
+
+    /// Returns whether a transaction may commit without another fetch (R74).
+    #[inline]
+    pub fn can_issue_timestamp(&self) -> bool {
+        self.count_free_timestamps() > 0
+    }
+
+    /// Returns whether a row may expire without another fetch. If not, it requests one.
+    pub fn try_reserve_expiry_timestamps(&mut self) -> bool {
+        let has_room = self.count_free_timestamps() >= EXPIRY_TIMESTAMP_RESERVE;
+        if !has_room {
+            self.fetches.request_fetch();
+        }
+        has_room
+    }
+
+    /// Returns the vote of a new intent, which commits above it (R24).
+    #[inline]
+    pub fn issue_vote(&mut self) -> CommitTimestamp {
+        match self.timestamp_source {
+            TimestampSource::WallClock => self.issue_timestamp(),
+            _ => self.commit_clock.get_latest(),
+        }
+    }
+
+    /// Returns a timestamp above all that this worker has issued or seen.
     #[inline]
     pub fn issue_timestamp(&mut self) -> CommitTimestamp {
-        self.commit_clock.raise_to(self.cuts.get_clock_floor());
-        // Commit times are truncated to microseconds. One above a possible cut must not show as below it (R32).
-        let latest_ns = self.commit_clock.get_latest().0;
-        let cut_offset_ns = latest_ns % MIN_CUT_PERIOD.as_nanos() as u64;
-        if cut_offset_ns < 1000 {
-            let cut_ns = latest_ns - cut_offset_ns;
-            self.commit_clock.raise_to(CommitTimestamp(cut_ns - cut_ns % 1000 + 999));
+        if !self.can_issue_timestamp() {
+            // Only an entry without a commit gets here. The clock must stay in its issued tick (R74).
+            self.fetches.request_fetch();
+            return CommitTimestamp(self.commit_clock.get_latest().0 + 1);
         }
         self.commit_clock.issue_timestamp()
-    }
-
-    /// Returns whether outputs that depend on the worker's commits so far may leave now (R30, R39).
-    #[inline]
-    pub fn try_expose_clock(&self) -> bool {
-        self.try_expose(self.commit_clock.get_latest())
-    }
-
-    /// Like [`Self::try_expose_clock`], for the commits up to `timestamp`.
-    #[inline]
-    pub fn try_expose(&self, timestamp: CommitTimestamp) -> bool {
-        self.hidden_timestamp
-            .is_none_or(|hidden| timestamp < hidden || is_mutated("read-reveals-a-feed-commit"))
-            && self.cuts.try_expose(timestamp, self.now)
-    }
-
-    /// Records that another primary may expose the commits that this worker knows of (R30).
-    #[cold]
-    pub fn record_succession(&self) {
-        self.cuts
-            .update(|barrier| barrier.record_exposure(self.commit_clock.get_latest(), self.now));
     }
 
     /// Returns the size of the data at which this server, which holds `data_bytes`, would refuse

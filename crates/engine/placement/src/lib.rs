@@ -15,6 +15,7 @@ mod redundancy;
 mod reports;
 mod requests;
 mod scan;
+mod sequencer;
 mod slow_servers;
 mod snapshot;
 mod table;
@@ -26,6 +27,7 @@ pub use balancer::{
     BUSY_FRACTION, FULL_BUSY_FRACTION, Spreader, WorkerMove, is_hot, is_slow_under_load,
 };
 pub use planner::{Planner, PlannerOutput};
+pub use sequencer::SequencerAction;
 
 /// The client generation of a new cluster.
 pub const FIRST_CLIENT_GENERATION: ClientGeneration = ClientGeneration(1);

@@ -12,7 +12,9 @@ use stampede_protocol::control::{
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::routing::{Route, RoutingTable};
+use stampede_protocol::sequencer::SequencerConfiguration;
 use stampede_protocol::time::Timestamp;
+use stampede_sequencer::FetchResult;
 use stampede_transport::ClientHandle;
 
 use crate::balancer::Balancer;
@@ -22,6 +24,7 @@ use crate::moves::MoveDriver;
 use crate::record::{Record, ServerMode};
 use crate::requests::{OperatorRequests, Waiter, needs_new_reports};
 use crate::scan::Scanner;
+use crate::sequencer::{self, SequencerAction};
 use crate::table::TableRequests;
 use crate::{redundancy, reports, slow_servers};
 
@@ -98,6 +101,11 @@ impl Planner {
         if matches!(request, PlannerRequest::SetDraining(..)) {
             self.schedule_early_scan();
         }
+        if matches!(request, PlannerRequest::RecoverSequencer)
+            && self.cluster.record.cluster_version >= ClusterVersion::THIRD
+        {
+            self.cluster.sequencer.planner.start_recovery();
+        }
         if needs_new_reports(&request) {
             self.request_all_reports();
         }
@@ -119,6 +127,27 @@ impl Planner {
     /// Records that `version` is active.
     pub fn raise_cluster_version(&mut self, version: ClusterVersion) {
         self.cluster.raise_cluster_version(version);
+    }
+
+    /// Returns whether to call [`Self::plan_sequencer_step`] before [`Self::drain_changed_records`].
+    pub fn is_sequencer_step_due(&self) -> bool {
+        self.cluster.sequencer.is_step_due
+    }
+
+    /// Takes the next step for the sequencer, whose newest known `configuration` includes all that it has committed.
+    pub fn plan_sequencer_step(
+        &mut self,
+        configuration: &SequencerConfiguration,
+    ) -> Option<SequencerAction> {
+        self.cluster.sequencer.configuration.clone_from(configuration);
+        let request_report =
+            |server| self.messages.push((server, AgentMessage::RequestReport(None)));
+        sequencer::plan_step(&mut self.cluster, request_report)
+    }
+
+    /// Records the `result` of the last [`SequencerAction::Fetch`].
+    pub fn handle_sequencer_fetch(&mut self, result: FetchResult) {
+        self.cluster.sequencer.planner.handle_fetch(result);
     }
 
     /// Returns the number of partitions for which no primary reports. It is 0 during the warm-up.
@@ -262,6 +291,7 @@ impl Planner {
         }
         self.requests.check_warm_up(cluster, moves);
         cluster.log_outages();
+        cluster.sequencer.is_step_due = true;
         moves.check_moves(cluster);
         // The reports say nothing about a time in which the planner did not run.
         let elapsed = (*now - std::mem::replace(&mut self.last_tick, *now)).min(REPORT_TIMEOUT);

@@ -85,6 +85,7 @@ fn record_process(server: &mut Server, report: &ServerReport, now: Timestamp) {
     }
     server.incarnation = Some(report.incarnation);
     server.versions = Some(report.versions);
+    server.sequencer = report.sequencer;
     server.release = Some(report.release.clone());
     server.successor = None;
     server.load_progress = None;

@@ -35,7 +35,12 @@ pub(crate) struct Waiter {
 
 /// Returns whether `request` waits for a later report of every server.
 pub(crate) fn needs_new_reports(request: &PlannerRequest) -> bool {
-    matches!(request, PlannerRequest::GetUpgradeStatus | PlannerRequest::FinalizeUpgrade)
+    matches!(
+        request,
+        PlannerRequest::GetUpgradeStatus
+            | PlannerRequest::FinalizeUpgrade
+            | PlannerRequest::RecoverSequencer
+    )
 }
 
 /// The answer to a request, or `None` if it waits for reports or for the end of a move.
@@ -155,6 +160,9 @@ impl OperatorRequests {
         waiter: &Waiter,
     ) -> Progress {
         match waiter.request {
+            PlannerRequest::RecoverSequencer => {
+                Ok((!cluster.sequencer.planner.is_recovering()).then_some(PlannerResponse::Done))
+            }
             PlannerRequest::GetUpgradeStatus => {
                 Ok(upgrade::poll_status(cluster, waiter.arrival_time).map(PlannerResponse::Upgrade))
             }

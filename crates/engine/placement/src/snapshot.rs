@@ -27,6 +27,7 @@ pub(crate) fn take_snapshot(
         is_balancing_paused: cluster.record.is_balancing_paused,
         migrations: moves.describe_moves(cluster),
         blocked_drains: find_blocked_drains(cluster),
+        sequencer: crate::sequencer::take_snapshot(cluster),
         ..ClusterSnapshot::default()
     };
     for server in cluster.servers.values().filter(|server| server.mode != ServerMode::Absent) {

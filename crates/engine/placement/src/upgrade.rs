@@ -1,6 +1,7 @@
 //! Reports the servers' cluster versions, and activates a version that all of them support.
 
 use stampede_protocol::admin::upgrade::{ServerUpgradeStatus, UpgradeStatus};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::time::Timestamp;
 
@@ -45,7 +46,12 @@ pub(crate) fn poll_finalization(
 ) -> Result<Option<UpgradeStatus>, Error> {
     let Some(status) = poll_status(cluster, request_time) else { return Ok(None) };
     check_blocking_servers(&status)?;
-    cluster.raise_cluster_version(status.target_version);
+    // The sequencer's steps lead from version 3 to version 4 (R81).
+    let has_sequencer = status.active_version >= ClusterVersion::FOURTH;
+    cluster.raise_cluster_version(match has_sequencer {
+        true => status.target_version,
+        false => status.target_version.min(ClusterVersion::THIRD),
+    });
     let has_switched = |server: &ServerUpgradeStatus| {
         server.is_down || server.versions.is_some_and(|own| own.active == status.target_version)
     };

@@ -1,5 +1,6 @@
 //! The role of a replica, and the epochs and votes that change it (R3, R6, R19).
 
+use stampede_base::TimestampSource;
 use stampede_mutation::is_mutated;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition};
 use stampede_protocol::image::ImageEnd;
@@ -269,7 +270,13 @@ impl Consensus {
             None => self.decide_vote(candidate, request, copy, context),
         };
         let mut clock = context.turn.commit_clock;
-        if needs_ceiling && !is_mutated("restart-without-ceiling") {
+        // During an upgrade, the winner of a restart election may fail before its fetch has covered the ceilings (R81).
+        let sends_ceiling = match context.turn.timestamp_source {
+            TimestampSource::WallClock => needs_ceiling,
+            TimestampSource::Upgrading => true,
+            TimestampSource::Sequencer => false,
+        };
+        if sends_ceiling && !is_mutated("restart-without-ceiling") {
             clock.close_through(context.shared.ceiling.replayed);
         }
         let vote = ReplicationMessage::Vote(Vote {
@@ -335,7 +342,11 @@ impl Consensus {
         context: &mut Context<'_>,
     ) {
         if !is_mutated("election-without-clock") {
-            context.turn.commit_clock.merge_clock(vote.clock);
+            match context.turn.timestamp_source {
+                TimestampSource::WallClock => context.turn.commit_clock.merge_clock(vote.clock),
+                // The vote may hold a ceiling, which was never issued (R81).
+                _ => context.turn.fetches.carry_timestamp(vote.clock.get_latest()),
+            }
         }
         if voter == context.turn.member && !vote.is_pre_vote && vote.epoch == copy.get_epoch() {
             self.timer.is_vote_unsynced = false;

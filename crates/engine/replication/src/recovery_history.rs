@@ -181,7 +181,7 @@ impl Replica {
 
     /// Gives up the primary role or a candidacy. The pre-votes that follow ask every member for its epoch.
     pub fn resign_after_pause(&mut self, duration: Duration, context: &mut Context<'_>) {
-        let (epoch, clock) = (self.get_epoch(), context.turn.commit_clock.get_latest());
+        let (epoch, clock) = (self.get_epoch(), context.turn.estimate_commit_time());
         let start_timestamp = CommitTimestamp(clock.0.saturating_sub(duration.as_nanos() as u64));
         let primary_start_timestamp = (self.consensus.get_primary().map(|_| start_timestamp))
             .or(self.copy.get_primary_pause_timestamp());

@@ -294,10 +294,6 @@ impl Replica {
             && let Some(follower) = consensus.follow_primary(sender, append.epoch, copy, context)
             && follower.accept_append(sender.server, append, copy, context)
         {
-            // The barrier of a new primary commits, and exposes, the entries of its predecessor.
-            if append.previous.epoch != append.epoch {
-                context.turn.record_succession();
-            }
             // Before it may join again, a no-state copy must learn from the primary that it is no member (R5).
             if copy.hard_state.is_no_state
                 && !copy.log.expect_configuration().has_server(context.turn.member.server)

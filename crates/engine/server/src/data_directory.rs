@@ -119,19 +119,22 @@ pub(crate) fn load_workers(
     counter: &LoadCounter,
 ) -> Result<Vec<Worker>, ServerError> {
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
-    let (cuts, reserved_fetch_bytes, output_bytes) =
+    let (clock_gain_us, reserved_fetch_bytes, output_bytes) =
         (Arc::default(), Arc::default(), Arc::default());
+    let (sequencer, (_, sequencer_record)) = (Arc::default(), recovery.open_sequencer_file()?);
     let create_worker = |worker_index| {
         let options = WorkerOptions {
             settings: options.settings.clone(),
             info: info.clone(),
             incarnation,
             worker_index,
-            cuts: std::sync::Arc::clone(&cuts),
+            clock_gain_us: std::sync::Arc::clone(&clock_gain_us),
             reserved_fetch_bytes: Arc::clone(&reserved_fetch_bytes),
             output_bytes: Arc::clone(&output_bytes),
             seed: rand::random(),
             cluster_record: cluster_record.clone(),
+            sequencer: Arc::clone(&sequencer),
+            sequencer_record: sequencer_record.clone(),
         };
         Worker::new(options, Timestamp(0)).map_err(ServerError::ClusterRecord)
     };

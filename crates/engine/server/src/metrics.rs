@@ -60,7 +60,6 @@ const WORKER_METRICS: &[WorkerMetric] = &[
     ("shed_requests_total", "Requests refused as overload", |s| s.core.transactions.shed_count),
     ("conflict_waits_total", "Waits for a conflict", |s| s.core.transactions.wait_count),
     ("attempt_restarts_total", "Attempts started again", |s| s.core.transactions.restart_count),
-    ("cut_reads_total", "Passes of strict reads at a cut", |s| s.core.transactions.cut_read_count),
     ("repeated_reads_total", "Reads that started over", |s| s.core.transactions.repeated_read_count),
     ("locking_reads_total", "Reads that fell back to locks", |s| s.core.transactions.locking_read_count),
     ("reservations_total", "Reservations granted", |s| s.core.transactions.reservation_count),
@@ -204,6 +203,16 @@ fn write_workers(writer: &mut MetricWriter, statuses: &[WorkerStatus]) -> fmt::R
     let network_delay = statuses.iter().map(|status| status.io.network_delay).max();
     let delay_seconds = network_delay.unwrap_or_default().as_secs_f64();
     writer.write_value("network_delay_seconds", "Queueing in a round trip", delay_seconds)?;
+    let fetch_count: u64 = statuses.iter().map(|status| status.core.fetch_count).sum();
+    writer.write_value("sequencer_fetches_total", "Fetches of the workers", fetch_count)?;
+    let fetch_wait = statuses.iter().map(|status| status.core.fetch_wait).max().unwrap_or_default();
+    writer.write_value(
+        "sequencer_wait_seconds",
+        "Age of the oldest fetch",
+        fetch_wait.as_secs_f64(),
+    )?;
+    let is_member = statuses.iter().any(|status| status.core.is_sequencer_member);
+    writer.write_value("sequencer_member", "1 on an active member", u64::from(is_member))?;
     let mut events = BTreeMap::<_, u64>::new();
     for (name, count) in statuses.iter().flat_map(|status| &status.core.events) {
         *events.entry(name).or_default() += count;

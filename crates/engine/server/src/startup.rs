@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::allocator::postpone_purging;
 use crate::budgets::Budgets;
 use crate::data_directory::{DataDirectory, load_workers, open_data_directory};
-use crate::disk::{DiskQueue, read_free_bytes};
+use crate::disk::{DiskQueue, read_free_bytes, spawn_sequencer_thread};
 use crate::error::ServerError;
 use crate::http::HttpService;
 use crate::load_progress::{create_cluster_client, report_load_progress};
@@ -167,7 +167,9 @@ async fn start_threads(
         .collect::<io::Result<(Vec<_>, Vec<_>)>>()?;
     let (failure_sender, mut failures) = mpsc::channel(1);
     let (heartbeat_connections, heartbeat_receiver) = std::sync::mpsc::channel();
+    let (sequencer_records, sequencer_receiver) = std::sync::mpsc::channel();
     let state = Arc::new(ServerState {
+        sequencer_records,
         disk: DiskQueue::new(options.memory_limit_bytes),
         options,
         budgets,
@@ -217,7 +219,7 @@ async fn start_threads(
     }
 
     // With memory durability this invalidates the saved checkpoint, so nothing after it may fail.
-    if let Err(error) = open_writable_log(&state, recovery) {
+    if let Err(error) = open_writable_log(&state, recovery, sequencer_receiver) {
         *retained_http = Some(http);
         return Err(error);
     }
@@ -264,9 +266,11 @@ fn log_start(state: &ServerState, cluster: Option<ClusterInfo>, load_time: Durat
 }
 
 fn open_writable_log(
-    state: &ServerState,
+    state: &Arc<ServerState>,
     recovery: Recovery<OsFileSystem>,
+    sequencer_records: std::sync::mpsc::Receiver<Vec<u8>>,
 ) -> Result<(), ServerError> {
+    let (sequencer_file, _) = recovery.open_sequencer_file()?;
     let mut free_bytes = read_free_bytes(&state.options.data_directory);
     if recovery.reclaim_damaged_segments(free_bytes)? {
         free_bytes = read_free_bytes(&state.options.data_directory);
@@ -276,6 +280,11 @@ fn open_writable_log(
     if let Err(error) = log.reopen_last_segment(free_bytes) {
         tracing::warn!(%error, "cannot continue the last segment; starting a new one");
     }
+    spawn_sequencer_thread(
+        Arc::clone(state),
+        (log.share_file_system(), sequencer_file),
+        sequencer_records,
+    )?;
     state.disk.open_log(log, state.info.worker_count);
     Ok(())
 }

@@ -90,6 +90,8 @@ pub(crate) struct ServerState {
     pub proxy_dials: ProxyDials,
     pub workers: Vec<WorkerHandle>,
     pub disk: DiskQueue,
+    /// Passes records to the thread that saves them.
+    pub sequencer_records: std::sync::mpsc::Sender<Vec<u8>>,
     /// Runs tasks on the control thread.
     pub runtime: tokio::runtime::Handle,
     pub start: Instant,

@@ -55,7 +55,6 @@ pub(crate) fn apply_keyed_item(
                 timestamp: CommitTimestamp::UNDATED,
                 intents: decode(value).ok()?,
                 bindings: Default::default(),
-                report_condition: None,
             }
             .write(&mut payload);
         }

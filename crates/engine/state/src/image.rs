@@ -237,11 +237,10 @@ fn encode_intent_part(intent: Intent, is_selected: impl Fn(&[u8]) -> bool) -> Ve
     record
 }
 
-/// Returns the log record of `decision` without its key and the values of its placeholders.
+/// Returns the log record of `decision` without the values of its placeholders.
 fn encode_decision_part(decision: Decision) -> Vec<u8> {
     let (mut payload, mut record) = (Vec::new(), Vec::new());
-    Decision { report_condition: None, bindings: BindingTable::default(), ..decision }
-        .write(&mut payload);
+    Decision { bindings: BindingTable::default(), ..decision }.write(&mut payload);
     LogRecord::Decision(&payload).write(&mut record);
     record
 }

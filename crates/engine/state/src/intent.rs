@@ -24,7 +24,7 @@ const VOTE_FLAG: u8 = 0x80;
 /// Takes the position of a participant in a decision, and precedes its timestamp. Formats without
 /// timestamps lack both.
 const TIMESTAMP_MARK: PartitionId = PartitionId::NONE;
-/// Likewise precedes a [`ReportCondition`].
+/// Likewise precedes a transaction id and a [`KeyLocation`] in a decision of release 0.3.0. They are skipped.
 const REPORT_MARK: PartitionId = PartitionId::SYSTEM;
 /// Precedes a [`BindingTable`]. A decision with one also has a timestamp, which comes first.
 const BINDINGS_MARK: PartitionId = TIMESTAMP_MARK;
@@ -165,8 +165,6 @@ pub struct Decision {
     pub timestamp: CommitTimestamp,
     /// The intents that commit.
     pub intents: IntentList,
-    /// Present if the commit may be reported only once participants have passed `timestamp` (R39).
-    pub report_condition: Option<ReportCondition>,
     /// The values of the placeholders in the intents (R42).
     pub bindings: BindingTable,
 }
@@ -212,18 +210,10 @@ impl BindingTable {
     }
 }
 
-/// The names under which a client can ask for a commit whose report waits (R39).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReportCondition {
-    /// The transaction.
-    pub id: TransactionId,
-    /// Where its idempotency key is.
-    pub key: KeyLocation,
-}
-
 /// The partition in which a transaction inserts its idempotency key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum KeyLocation {
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "it is decoded only to find its end")]
+enum KeyLocation {
     /// It has no key.
     None,
     /// The intent of this participant holds the key.
@@ -239,10 +229,6 @@ impl Decision {
         write_attempt(output, self.attempt);
         output.extend_from_slice(&TIMESTAMP_MARK.0.to_le_bytes());
         output.extend_from_slice(&self.timestamp.0.to_le_bytes());
-        if let Some(condition) = &self.report_condition {
-            output.extend_from_slice(&REPORT_MARK.0.to_le_bytes());
-            encode(output, condition);
-        }
         if self.bindings.0.is_some()
             && (self.intents.is_empty() || !is_mutated("decision-without-bindings"))
         {
@@ -267,12 +253,11 @@ impl Decision {
             attempt,
             timestamp,
             intents: IntentList::new(),
-            report_condition: None,
             bindings: BindingTable::default(),
         };
         if let Some(remainder) = bytes.strip_prefix(&REPORT_MARK.0.to_le_bytes()) {
             bytes = remainder;
-            decision.report_condition = Some(decode_next(&mut bytes).ok()?);
+            decode_next::<(TransactionId, KeyLocation)>(&mut bytes).ok()?;
         }
         if let Some(remainder) = bytes.strip_prefix(&BINDINGS_MARK.0.to_le_bytes()) {
             bytes = remainder;

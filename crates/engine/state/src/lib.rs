@@ -47,10 +47,7 @@ use self::digest::DigestPass;
 pub use self::expiry_index::{decode_expiry_key, encode_expiry_key};
 pub use self::image::{ImageReader, select_table_records, write_image_changes};
 use self::import::{apply_import, decode_import};
-pub use self::intent::{
-    BindingTable, Decision, Intent, IntentBody, IntentHeader, IntentList, KeyLocation,
-    ReportCondition,
-};
+pub use self::intent::{BindingTable, Decision, Intent, IntentBody, IntentHeader, IntentList};
 pub use self::key_table::{FailureTemplate, Fingerprint, KeyTable, PackedKey, PackedKeyRef};
 pub use self::log_record::LogRecord;
 pub use self::outcome::{

@@ -18,7 +18,6 @@ fn decision_without_timestamp_is_undated() {
             timestamp: CommitTimestamp::UNDATED,
             intents,
             bindings: Default::default(),
-            report_condition: None
         }
     );
 

@@ -114,7 +114,6 @@ fn image_of_a_table_is_continued_by_a_log_that_completes_its_decisions() {
         attempt: AttemptId { issuer: 1, number: 1 },
         timestamp: CommitTimestamp(2),
         intents: [(PartitionId(1), 3)].into_iter().collect(),
-        report_condition: None,
         bindings: Default::default(),
     };
     let (mut payload, mut state) = (Vec::new(), PartitionState::new(0));

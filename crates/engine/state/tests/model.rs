@@ -127,7 +127,6 @@ impl Primary {
                         timestamp,
                         intents,
                         bindings: Default::default(),
-                        report_condition: None,
                     });
                 }
                 _ => {

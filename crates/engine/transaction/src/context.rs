@@ -16,6 +16,7 @@ use stampede_replication::PrimaryHandle;
 use crate::caller::Caller;
 use crate::concurrency::{ClientClock, LockManager, PeriodEstimator};
 use crate::coverage_marks::Mark;
+use crate::fetching::FetchJobs;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::retry::TimeoutEstimator;
 use crate::service::reservations::{LeaseExpiries, LeaseExtension};
@@ -51,6 +52,7 @@ pub(crate) struct Context<'a> {
     pub history: &'a mut RowHistory,
     pub record_builder: &'a mut RecordBuilder,
     pub policies: &'a mut Policies,
+    pub fetch_jobs: &'a mut FetchJobs,
     pub statistics: &'a mut Statistics,
 }
 
@@ -83,6 +85,10 @@ impl Context<'_> {
     /// open entry.
     #[inline]
     pub fn close_through(&mut self, timestamp: CommitTimestamp) {
+        // A later primary fetches a higher tick (R78).
+        if self.messenger.turn.timestamp_source == stampede_base::TimestampSource::Sequencer {
+            return self.messenger.turn.commit_clock.raise_to(timestamp);
+        }
         self.messenger.turn.commit_clock.close_through(timestamp);
         // Two disks must hold the promise. A follower waits for its own before it acknowledges the round.
         if timestamp > self.messenger.turn.durable_ceiling

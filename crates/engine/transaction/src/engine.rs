@@ -2,29 +2,29 @@
 
 use std::collections::VecDeque;
 
-use stampede_base::Turn;
+use stampede_base::{Fetches, Turn};
 use stampede_mutation::is_mutated;
 use stampede_partition::feed::RecordBuilder;
 use stampede_partition::history::RowHistory;
 use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken, ReadMessage};
 use stampede_protocol::error::Error;
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::peer::Relay;
 use stampede_protocol::standby::PassiveRole;
-use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionRequest};
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
-use stampede_transport::{FailureDetector, Outbox};
 
 use crate::caller::Caller;
 use crate::concurrency::LockManager;
 use crate::context::{Context, Policies};
 use crate::coordinator::Coordinator;
+use crate::fetching::{FetchJobs, Handling};
 use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
-use crate::messenger::{Address, ImmediateResponse};
+use crate::messenger::{Address, ImmediateMessage, ImmediateResponse};
 use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
 use crate::{
@@ -57,6 +57,7 @@ pub struct Engine {
     pub(crate) history: RowHistory,
     record_builder: RecordBuilder,
     policies: Policies,
+    fetch_jobs: FetchJobs,
     /// The counters, and what the worker has yet to account for.
     pub statistics: Statistics,
     /// `None` while nothing is in progress.
@@ -75,31 +76,10 @@ impl Engine {
         self.turn_start_time = now;
     }
 
-    /// Makes jobs of the reads that the newest certified cut of `turn` lets go on.
+    /// Releases the jobs whose fetch has ended.
     #[inline]
-    pub fn follow_cuts(&mut self, turn: &Turn) {
-        self.coordinator.follow_cuts(turn);
-    }
-
-    /// Asks the servers of participants to pass the timestamps of this turn's commits (R39). Returns when
-    /// [`Self::update_hidden_timestamp`] is due without an answer.
-    #[inline]
-    pub fn request_clock_floors(&mut self, turn: &Turn, outbox: &mut Outbox) -> Timestamp {
-        self.coordinator.attempts.peer_clocks.send_requests(turn, outbox)
-    }
-
-    /// Ends the hold of the commits that those servers have passed (R39).
-    #[inline]
-    pub fn update_hidden_timestamp(&mut self, turn: &mut Turn, peers: &FailureDetector) {
-        if turn.hidden_timestamp.is_some() {
-            turn.hidden_timestamp =
-                self.coordinator.attempts.peer_clocks.find_hidden_timestamp(turn, peers);
-        }
-    }
-
-    /// Records that `server` issues only timestamps above `floor`.
-    pub fn handle_clock_floor(&mut self, server: ServerId, floor: CommitTimestamp) {
-        self.coordinator.attempts.record_clock_floor(server, floor);
+    pub fn resume_fetched_jobs(&mut self, fetches: &Fetches) {
+        self.fetch_jobs.release_jobs(fetches);
     }
 
     /// Makes jobs of the timeouts that are due. The turn's messages are handled first.
@@ -136,7 +116,11 @@ impl Engine {
         if !self.has_jobs() {
             return None;
         }
-        let job = self.locks.poll_job().or_else(|| self.policies.budget.poll_job());
+        let job = self
+            .locks
+            .poll_job()
+            .or_else(|| self.fetch_jobs.ready.pop_front())
+            .or_else(|| self.policies.budget.poll_job());
         job.or_else(|| self.coordinator.poll_job(&self.policies, self.turn_start_time)).or_else(
             || {
                 self.check_count += 1;
@@ -175,11 +159,9 @@ impl Engine {
             keys::update_floor(&mut context);
         }
         context.finish_entry();
-        context.service.attach_timestamp = context.issue_timestamp();
+        context.service.attach_timestamp = context.messenger.turn.issue_vote();
+        context.service.expiry.fetches = Default::default();
         participant.recover_intents(&mut context);
-        if !is_mutated("recovered-addition-shares-its-row") {
-            feeds::end_sharing(&mut context);
-        }
         coordinator.attach_home(&mut context);
         run_timers(&mut context);
     }
@@ -210,20 +192,25 @@ impl Engine {
         context.finish_entry();
     }
 
-    /// Handles a request of a client.
+    /// Handles a request of a client. With `is_fetched`, a fetch that began after its arrival has ended on this worker.
     #[inline]
     pub fn handle_request(
         &mut self,
         partition: ServingPartition,
         caller: Caller,
         request: &TransactionRequest,
-    ) {
+        is_fetched: bool,
+    ) -> Handling {
         let (coordinator, participant, mut context) = self.split_roles(partition);
-        let context = &mut context;
+        let (context, mut handling) = (&mut context, Handling::Started);
+        if context.must_fetch_for_poll(request, is_fetched) {
+            return Handling::NeedsFetch;
+        }
         let result = check_request(context, request).and_then(|()| match *request {
-            TransactionRequest::Execute(ref execute) => {
-                coordinator.handle_execute(context, caller, execute)
-            }
+            TransactionRequest::Execute(ref execute) => coordinator
+                .handle_execute(context, caller, execute, is_fetched)
+                .map(|result| handling = result),
+
             TransactionRequest::Prepare(ref prepare) => {
                 participant.handle_direct_prepare(context, caller, prepare)
             }
@@ -260,20 +247,7 @@ impl Engine {
                     expected_id,
                 )
             }
-            // The floors of a standby are those of its source, and its promotion raises them.
-            TransactionRequest::RaiseKeyFloor(_)
-                if context.service.passive_role == Some(PassiveRole::Standby) =>
-            {
-                bulk_requests::hold_value(context, caller, true);
-                Ok(())
-            }
-            TransactionRequest::RaiseKeyFloor(unix_ms) => {
-                keys::raise_floor(context, unix_ms)?;
-                context.finish_dated_entry();
-                let has_rows = context.primary.get_state().has_user_rows();
-                bulk_requests::hold_value(context, caller, has_rows);
-                Ok(())
-            }
+            TransactionRequest::RaiseKeyFloor(unix_ms) => raise_key_floor(context, caller, unix_ms),
             TransactionRequest::RecordSource => keys::record_source(context, caller),
             TransactionRequest::RetireSource(unix_ms) => {
                 let has_changed = keys::retire_source(context, unix_ms)?;
@@ -304,6 +278,7 @@ impl Engine {
         if let Err(error) = result {
             context.send_response(caller, ImmediateResponse::Refused(error));
         }
+        handling
     }
 
     /// Sends a client's `prepare` toward the primary of `partition`, which this worker does not serve.
@@ -389,23 +364,17 @@ impl Engine {
             CommitBody::Release(reservation) => {
                 context.service.release_reservation(context.locks, Some(reservation))
             }
-            CommitBody::Read(ReadMessage::Request { step, max_result_bytes, operations }) => {
-                participant.reads.handle_request(
-                    context,
-                    sender,
-                    step,
-                    max_result_bytes,
-                    operations,
-                    None,
-                )
+            CommitBody::Read(ReadMessage::Request(request)) => {
+                participant.reads.handle_request(context, sender, request)
+            }
+            CommitBody::Read(ReadMessage::Retired(read)) if read.is_request => {
+                context.send_message(sender, ImmediateMessage::Read(ReadMessage::NeedsLocks))
             }
             CommitBody::Read(ReadMessage::Push) => coordinator.handle_push(context, sender),
             CommitBody::Read(ReadMessage::Pushed) => {
                 participant.handle_pushed(context, sender, message.timestamp)
             }
-            CommitBody::Read(ref answer) => {
-                coordinator.handle_read_answer(context, sender, message.timestamp, answer)
-            }
+            CommitBody::Read(ref answer) => coordinator.handle_read_answer(context, sender, answer),
             _ => coordinator.handle_message(context, sender, message),
         }
     }
@@ -417,13 +386,13 @@ impl Engine {
             JobKind::StartAttempt
             | JobKind::ResumeAttempt
             | JobKind::CheckAttempt
-            | JobKind::ReportCommit
-            | JobKind::ResumeRead => coordinator.run_job(&mut context, &mut participant.reads, job),
+            | JobKind::ResumeRead => coordinator.run_job(&mut context, job),
+            JobKind::Sweep(timer) => {
+                expiry::run_sweep(&mut context, timer, true);
+                context.finish_entry();
+            }
             JobKind::CloseKey => keys::close_queued_key(&mut context, job.slot),
             _ => participant.run_job(&mut context, job),
-        }
-        if let Some(read) = participant.reads.answered.take() {
-            coordinator.finish_answered_read(&mut context, read);
         }
     }
 
@@ -453,6 +422,7 @@ impl Engine {
             || self.policies.budget.has_jobs()
             || self.coordinator.has_jobs()
             || !self.due_checks.is_empty()
+            || !self.fetch_jobs.ready.is_empty()
     }
 
     #[inline(always)]
@@ -467,6 +437,7 @@ impl Engine {
             history,
             record_builder,
             policies,
+            fetch_jobs,
             statistics,
             ..
         } = self;
@@ -484,10 +455,26 @@ impl Engine {
                 history,
                 record_builder,
                 policies,
+                fetch_jobs,
                 statistics,
             },
         )
     }
+}
+
+fn raise_key_floor(context: &mut Context, caller: Caller, unix_ms: u64) -> Result<(), Error> {
+    // The floors of a standby are those of its source, and its promotion raises them.
+    let is_standby = context.service.passive_role == Some(PassiveRole::Standby);
+    if !is_standby {
+        keys::raise_floor(context, unix_ms)?;
+        context.finish_dated_entry();
+    }
+    bulk_requests::hold_value(
+        context,
+        caller,
+        is_standby || context.primary.get_state().has_user_rows(),
+    );
+    Ok(())
 }
 
 fn run_timers(context: &mut Context) {
@@ -501,8 +488,7 @@ fn run_timers(context: &mut Context) {
                 _ if context.service.passive_role.is_some_and(|role| {
                     role == PassiveRole::Fenced || !is_mutated("standby-expires-rows")
                 }) => {}
-                Timer::Expiry => expiry::sweep_overdue_rows(context),
-                Timer::KeyExpiry => expiry::sweep_overdue_keys(context),
+                Timer::Expiry | Timer::KeyExpiry => expiry::run_sweep(context, timer, false),
                 Timer::Outcomes => outcomes::advance_floor(context),
                 Timer::FeedRetention => feeds::enforce_retention(context),
             }

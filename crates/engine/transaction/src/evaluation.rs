@@ -19,7 +19,6 @@ use crate::context::Context;
 use crate::coverage_marks::Mark;
 use crate::expiry::{BlockedExpiries, delete_overdue_row, is_skipped_row};
 use crate::keys::check_new_keys;
-use crate::participant::test_feed_lock;
 use stampede_protocol::RowRef;
 
 /// How often one evaluation deletes overdue rows and starts over before it yields to other work.
@@ -102,12 +101,6 @@ pub(crate) fn evaluate_operations<'a>(
             let blocked = Evaluation::Blocked { is_stalled: verdict == Verdict::Stalled };
             let error = find_contended_check(context, execution, operations, requester);
             return error.map_or(blocked, Evaluation::Failed);
-        }
-        if result.is_ok() && !is_reservation {
-            let verdict = test_feed_lock(context, execution, requester);
-            if verdict != Verdict::Free {
-                return Evaluation::Blocked { is_stalled: verdict == Verdict::Stalled };
-            }
         }
         let result = result.and_then(|()| check_new_keys(context, execution, operations));
         return match result.and_then(|()| check_growth(context, execution)) {

@@ -28,8 +28,10 @@ use crate::admission::is_log_credit_exhausted;
 use crate::changes::write_expiry;
 use crate::concurrency::Requester;
 use crate::context::Context;
+use crate::job::{Job, JobKind};
 use crate::keys::{apply_due_steps, delete_overdue_key, record_key, watch_undated_floor};
 use crate::service::Timer;
+use crate::slots::Slot;
 
 /// The clock is logged whenever this share of the time to the next expiry has passed, within the
 /// bounds below. That is what a new primary without an estimate adds to the life of a row.
@@ -52,13 +54,24 @@ const MAX_OVERDUE_KEY_DIVISOR: usize = 32;
 const KEY_SWEEP_PERIOD: Duration = Duration::from_secs(4);
 const KEY_GRACE_PERIOD_MS: u64 = KEY_GRACE_PERIOD.as_millis() as u64;
 
+fn compute_clock_log_interval_ms(clock_ms: u64, expiry_ms: u64) -> u64 {
+    (expiry_ms.saturating_sub(clock_ms) / CLOCK_LOG_DIVISOR)
+        .clamp(MIN_CLOCK_LOG_INTERVAL_MS, MAX_CLOCK_LOG_INTERVAL_MS)
+}
+
+#[inline]
+fn is_clock_log_due(context: &Context, expiry_ms: u64) -> bool {
+    let clock_ms = context.get_clock_ms();
+    clock_ms
+        >= context.service.expiry.logged_ms + compute_clock_log_interval_ms(clock_ms, expiry_ms)
+}
+
 /// Logs the clock if that is due for a row that expires at `expiry_ms`, and sets the timer for that row.
 pub(crate) fn watch_expiry(context: &mut Context, expiry_ms: u64) {
     context.primary.share_clock_if_due(context.now);
     let clock_ms = context.get_clock_ms();
-    let interval_ms = (expiry_ms.saturating_sub(clock_ms) / CLOCK_LOG_DIVISOR)
-        .clamp(MIN_CLOCK_LOG_INTERVAL_MS, MAX_CLOCK_LOG_INTERVAL_MS);
-    if clock_ms >= context.service.expiry.logged_ms + interval_ms {
+    let interval_ms = compute_clock_log_interval_ms(clock_ms, expiry_ms);
+    if is_clock_log_due(context, expiry_ms) {
         log_clock(context);
     }
     let delay_ms =
@@ -127,13 +140,13 @@ pub(crate) fn delete_row_if_overdue(context: &mut Context, key: Key) {
     }
 }
 
-/// Runs one sweep ahead of its timer if a row is overdue.
+/// Runs one sweep ahead of its timer if a row is overdue, for a request that has fetched.
 pub(crate) fn sweep_if_overdue(context: &mut Context) {
     let first_row = context.primary.get_state().iterate_expiring_rows().next();
     if first_row.is_some_and(|(expiry_ms, _)| expiry_ms <= context.get_clock_ms())
         && !is_mutated("table-scan-runs-no-sweep")
     {
-        sweep_overdue_rows(context);
+        sweep_overdue_rows(context, true);
     }
 }
 
@@ -144,7 +157,9 @@ pub(crate) fn is_skipped_row(context: &Context, key: Key) -> bool {
 
 /// Deletes a bounded number of overdue rows, except those that are locked (R14). The next sweep continues
 /// behind the rows that it has deleted, that are locked, or whose `on_expire` a stalled intent blocks.
-pub(crate) fn sweep_overdue_rows(context: &mut Context) {
+///
+/// Unless it `is_fetched`, it first waits for a fetch if the commit clock is older than the expiry time of a row.
+fn sweep_overdue_rows(context: &mut Context, is_fetched: bool) {
     if defer_sweep(context, Timer::Expiry) {
         return;
     }
@@ -169,6 +184,15 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
         .collect();
     let next_row = { candidates }.next();
     let next_row = next_row.map(|(expiry_ms, key)| (expiry_ms, encode_expiry_key(expiry_ms, key)));
+    let max_age = overdue_rows
+        .last()
+        .map_or(SWEEP_PERIOD, |&(expiry_ms, _)| Duration::from_millis(clock_ms - expiry_ms));
+    let has_work = !overdue_rows.is_empty()
+        || (state.iterate_expiring_rows().next())
+            .is_some_and(|(expiry_ms, _)| is_clock_log_due(context, expiry_ms));
+    if has_work && !is_fetched && await_current_clock(context, Timer::Expiry, max_age) {
+        return;
+    }
     let is_budget_exhausted =
         overdue_rows.len() == MAX_SWEEP_ROW_COUNT || work_bytes >= MAX_SWEEP_WORK_BYTES;
     let (requester, mut blocked) = (create_requester(context), BlockedExpiries::default());
@@ -210,9 +234,41 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     context.finish_dated_entry();
 }
 
+/// Requests a fetch, so that the entries of the sweep of `timer` have a current time (R75). Returns whether the sweep
+/// must wait for it, because the last one began over `max_age` ago.
+fn await_current_clock(context: &mut Context, timer: Timer, max_age: Duration) -> bool {
+    let ticket = context.request_fetch();
+    if context.is_fetched(ticket)
+        || context.messenger.turn.fetches.get_result_start_time() >= Some(context.now - max_age)
+    {
+        return false;
+    }
+    let (partition, index) =
+        (context.service.partition, usize::from(matches!(timer, Timer::KeyExpiry)));
+    if context.is_fetched(context.service.expiry.fetches[index]) {
+        context.service.expiry.fetches[index] = ticket;
+        context.resume_after(ticket, Job { partition, slot: Slot(0), kind: JobKind::Sweep(timer) });
+    }
+    // A handover that fails loses the job.
+    context.service.advance_timer(
+        timer,
+        (context.now + SWEEP_PERIOD / 2).round_up_to_phase(SWEEP_PERIOD, partition),
+    );
+    true
+}
+
+/// Runs the sweep of `timer`, unless the partition was fenced (R63). With `is_fetched`, it has waited for a fetch.
+pub(crate) fn run_sweep(context: &mut Context, timer: Timer, is_fetched: bool) {
+    match timer {
+        _ if context.service.passive_role.is_some() => {}
+        Timer::KeyExpiry => sweep_overdue_keys(context, is_fetched),
+        _ => sweep_overdue_rows(context, is_fetched),
+    }
+}
+
 /// Visits the next packed keys, and deletes those that are overdue. No lock can protect one, because a
 /// transaction locks its key only while that is absent.
-pub(crate) fn sweep_overdue_keys(context: &mut Context) {
+fn sweep_overdue_keys(context: &mut Context, is_fetched: bool) {
     if defer_sweep(context, Timer::KeyExpiry) {
         return;
     }
@@ -231,6 +287,11 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     let overdue_keys: Vec<PackedKey> = overdue_keys.map(|key| key.to_key()).collect();
     let next_deletion_ms = sample.iter().filter(|key| !is_overdue(key)).map(get_deletion_ms).min();
     let (visited_count, overdue_count) = (sample.len(), overdue_keys.len());
+    let has_work = overdue_count > 0
+        || next_deletion_ms.is_some_and(|expiry_ms| is_clock_log_due(context, expiry_ms));
+    if has_work && !is_fetched && await_current_clock(context, Timer::KeyExpiry, SWEEP_PERIOD) {
+        return context.finish_dated_entry();
+    }
     context.service.expiry.key_sample_index += usize::from(overdue_count < MAX_SWEEP_ROW_COUNT);
     for key in overdue_keys {
         delete_record(&mut context.primary, Space::Rows, key.to_ref().to_record().key);
@@ -275,7 +336,9 @@ pub(crate) fn delete_overdue_row(
         // A row without an expiry time is one that an `on_expire` has created again.
         && let Some(expiry_ms) = StoredRow::decode_expiry(record.value)
     {
-        if !StoredRow::has_on_expire(record.value) {
+        if !context.messenger.turn.try_reserve_expiry_timestamps() {
+            return false;
+        } else if !StoredRow::has_on_expire(record.value) {
             expire_without_updates(context, key);
         } else if context.policies.budget.is_exhausted() {
             return false;

@@ -1,4 +1,4 @@
-//! Connects the feeds of a primary to its locks, its timers and the budget of the turn.
+//! Connects the feeds of a primary to its timers and the budget of the turn.
 
 use std::collections::BTreeMap;
 
@@ -6,9 +6,8 @@ use stampede_base::prefetch::Depth;
 use stampede_partition::feed::{FeedContext, FeedEffects, FeedMetrics, FeedReply, FeedSlot};
 use stampede_protocol::error::Error;
 use stampede_protocol::feed::{FeedBacklog, FeedId, FeedRequest};
-use stampede_protocol::mutation::Space;
 use stampede_protocol::time::Timestamp;
-use stampede_state::{Intent, PartitionState};
+use stampede_state::PartitionState;
 
 use crate::PartitionService;
 use crate::context::Context;
@@ -37,27 +36,6 @@ impl PartitionService {
     }
 }
 
-/// Makes new additions in the tables of feeds wait for the pending ones. The homes of those may report
-/// their commits without raising this server's clock (R39).
-pub(crate) fn end_sharing(context: &mut Context) {
-    let Context { primary, service, locks, .. } = context;
-    if service.feeds.is_none() {
-        return;
-    }
-    let state = primary.get_state();
-    let keys = state
-        .get_intents()
-        .iterate()
-        .flat_map(|(_, payload)| Intent::iterate_written_keys(payload));
-    for key in keys.filter(|key| service.feeds.has_group(key.group)) {
-        locks.end_sharing(
-            service.partition,
-            state.get_store(Space::Rows).hash_group(key.group),
-            key.sort_key,
-        );
-    }
-}
-
 /// Moves the records of [`Context::record_builder`] to the open entry.
 #[inline(always)]
 pub(crate) fn write_records(context: &mut Context) {
@@ -80,7 +58,6 @@ pub(crate) fn handle_request(
     context: &mut Context,
     request: FeedRequest,
 ) -> Result<Vec<u8>, Error> {
-    let table_count = context.service.feeds.count_tables();
     let reply = call_feeds(context, |feeds, context| feeds.handle_request(context, request));
     let results = reply.map(|reply| match reply {
         FeedReply::Results(results) => results,
@@ -90,9 +67,6 @@ pub(crate) fn handle_request(
         }
     });
     context.policies.budget.charge_work(results.as_ref().map_or(0, Vec::len));
-    if context.service.feeds.count_tables() > table_count {
-        end_sharing(context);
-    }
     context.finish_dated_entry();
     results
 }

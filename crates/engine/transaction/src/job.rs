@@ -21,8 +21,6 @@ pub(crate) enum JobKind {
     ResumeAttempt,
     /// Enforces the timeouts of a task, or repeats a decision.
     CheckAttempt,
-    /// Sends the outputs of a decision that have waited for the clocks of its participants.
-    ReportCommit,
     /// Continues a read that takes no locks, or enforces its timeout.
     ResumeRead,
     /// Continues a waiting share of such a read, or enforces its timeout.
@@ -35,4 +33,6 @@ pub(crate) enum JobKind {
     WoundIntent,
     /// Closes the idempotency key of a status query that an intent has blocked.
     CloseKey,
+    /// Runs the sweep of this timer, after a fetch has made the clock current.
+    Sweep(crate::service::Timer),
 }

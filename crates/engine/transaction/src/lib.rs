@@ -20,6 +20,7 @@ mod engine;
 mod evaluation;
 mod expiry;
 mod feeds;
+mod fetching;
 mod hot_rows;
 mod interactive;
 mod job;
@@ -45,6 +46,7 @@ pub use bulk_requests::{encode_closed_image, is_awaiting_restore, is_open_to_res
 pub use caller::Caller;
 pub use coordinator::must_await_timestamp;
 pub use engine::{Engine, ServingPartition};
+pub use fetching::{Handling, check_sequencer, create_sequencer_error};
 pub use job::Job;
 pub use messenger::Messenger;
 pub use participant::FollowerCopy;

@@ -5,9 +5,6 @@
 //!
 //! The same record names the latest primaries. If all copies return to old disks, a new primary logs other
 //! entries at the indexes that a reader has, and the reader sees another name for its position.
-//!
-//! It also lets a new primary list the cuts from before its election. A reader needs a cut in every partition, so it
-//! learns that members have decided all commits around that cut, without the check of deciders that a read needs.
 
 use std::time::Duration;
 
@@ -83,33 +80,15 @@ pub(crate) fn handle_log_read(
     }
     context.finish_dated_entry();
     context.finish_entry();
-    // A timestamp that is far ahead makes the servers exchange their clocks, and only delays the cut.
+    // A timestamp that is far ahead only delays the cut.
     if !must_await_timestamp(context.messenger.turn, request.min_timestamp) {
         adopt_min_timestamp(context, request.min_timestamp).ok();
     }
-    let clock = context.issue_timestamp();
+    let clock = context.messenger.turn.issue_vote();
     let mut resolved_timestamp = context.resolve_timestamp();
     if is_mutated("cut-ignores-pending-intents") {
         resolved_timestamp = resolved_timestamp.max(clock);
     }
-    let turn = &context.messenger.turn;
-    let cluster_version = context.messenger.view.cluster_version;
-    let cuts = turn.cuts.update(|barrier| {
-        if request.is_cut_overdue && cluster_version >= ClusterVersion::SECOND {
-            barrier.record_overdue_capture(turn.now);
-        }
-        if request.demands_cuts {
-            barrier.record_demand(turn.now);
-        }
-        barrier.list_certified_cuts(request.min_cut..=resolved_timestamp)
-    });
-    let cuts = cuts.into_iter().filter(|(cut, members)| {
-        context.service.attach_timestamp <= cut.timestamp
-            || record.has_only_member_primaries(cut.timestamp, members)
-    });
-    // Below that version, a failed link or a new primary could leave a capture without a cut for good.
-    let certified_cuts =
-        (cluster_version >= ClusterVersion::SECOND).then(|| cuts.map(|(cut, _)| cut).collect());
 
     let (max_bytes, mut records) = (request.max_bytes.min(MAX_LOG_PAGE_BYTES), Vec::new());
     let position = context.primary.read_log(request.after_index, max_bytes as usize, &mut records);
@@ -131,7 +110,6 @@ pub(crate) fn handle_log_read(
             [request.after_index, position.map_or(0, |position| position.index)]
                 .map(|index| record.find_history_id(index))
         }),
-        certified_cuts,
     };
     hold_value(context, caller, page);
     Ok(())
@@ -230,6 +208,7 @@ fn log_readers(context: &mut Context) {
             record.history.push((context.primary.get_barrier_index(), timestamp.0));
             record.processes.drain(..record.processes.len().saturating_sub(MAX_HISTORY_LENGTH - 1));
             record.processes.push((context.messenger.turn.member.incarnation, timestamp));
+            record.processes.retain(|_| !context.uses_sequencer());
         }
         write_metadata(&mut context.primary, LOG_READERS_GROUP, &record);
     }

@@ -25,7 +25,6 @@ pub(crate) enum GatedMessage<'a> {
     Prepared {
         intent_index: LogIndex,
         digest: u32,
-        has_feed_write: bool,
         results: &'a [u8],
     },
     Rejected {
@@ -37,8 +36,6 @@ pub(crate) enum GatedMessage<'a> {
     },
     Commit(DecidedIntent<'a>, CommitTimestamp),
     RepeatedCommit(DecidedIntent<'a>, CommitTimestamp),
-    /// Has waited under R39, and needs only the uncommitted entry of its decision, at this index.
-    LateCommit(DecidedIntent<'a>, CommitTimestamp, LogIndex),
     /// The answer about an attempt that is neither running nor decided (R10).
     Aborted,
     /// It is held so that it follows the vote.
@@ -81,10 +78,6 @@ pub(crate) enum ImmediateResponse<'a> {
     Reserved(&'a [u8]),
     /// The answer to a read at this timestamp, each of whose parts has left its partition under R2.
     Read(TransactionResponse<'a>, CommitTimestamp),
-    /// The results of a write whose entry this primary has committed.
-    Commit(&'a [u8], CommitTimestamp),
-    /// Tells the client to resend its requests, which may have been executed.
-    PrimaryChanged(Route),
 }
 
 /// The receiver of a commit message, and the attempt that the message concerns.
@@ -181,9 +174,7 @@ impl<'a> Messenger<'a> {
                 ResponseBody::Refused(error)
             }
             ImmediateResponse::Redirect(route) => ResponseBody::Redirect(route),
-            ImmediateResponse::PrimaryChanged(route) => ResponseBody::PrimaryChanged(route),
-            ImmediateResponse::Read(TransactionResponse::Committed { results }, timestamp)
-            | ImmediateResponse::Commit(results, timestamp) => {
+            ImmediateResponse::Read(TransactionResponse::Committed { results }, timestamp) => {
                 let response = CommitResponse { request_id: caller.request_id, results, timestamp };
                 return self.outbox.send(Destination::Client(caller.client), partition, &response);
             }
@@ -245,18 +236,15 @@ impl<'a> Messenger<'a> {
             GatedMessage::Aborted if primary.is_awaiting_barrier() => Delivery::Forwardable,
             _ => Delivery::Direct,
         };
-        let late_index =
-            if let GatedMessage::LateCommit(.., index) = message { Some(index) } else { None };
         let mut timestamp = self.turn.commit_clock.get_latest();
         let body = match message {
-            GatedMessage::Prepared { intent_index, digest, has_feed_write, results } => {
-                CommitBody::Prepared { intent_index, digest, has_feed_write, results }
+            GatedMessage::Prepared { intent_index, digest, results } => {
+                CommitBody::Prepared { intent_index, digest, results }
             }
             GatedMessage::Rejected { error, digest } => {
                 CommitBody::Rejected { error, digest: Some(digest) }
             }
             GatedMessage::Commit(intent, commit_timestamp)
-            | GatedMessage::LateCommit(intent, commit_timestamp, _)
             | GatedMessage::RepeatedCommit(intent, commit_timestamp) => {
                 timestamp = commit_timestamp;
                 CommitBody::Commit(intent)
@@ -274,12 +262,7 @@ impl<'a> Messenger<'a> {
         };
         let Some(destination) = self.select_destination(address) else { return };
         let message = self.create_message(sender, address.attempt, timestamp, body);
-        match late_index {
-            Some(index) => {
-                primary.hold_late_output(index, destination, address.partition, &message)
-            }
-            None => primary.hold_for_delivery(delivery, destination, address.partition, &message),
-        }
+        primary.hold_for_delivery(delivery, destination, address.partition, &message);
     }
 
     /// Returns the server, or a relay if its link has failed. Without one, the message is lost.

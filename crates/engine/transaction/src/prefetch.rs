@@ -10,7 +10,7 @@
 use arrayvec::ArrayVec;
 use stampede_base::KeyHash;
 use stampede_base::prefetch::Lookups;
-use stampede_protocol::commit::{CommitBody, CommitMessage, ReadMessage};
+use stampede_protocol::commit::{CommitBody, CommitMessage, ReadMessage, ReadRequest};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{OperationKind, iterate_keys};
@@ -182,7 +182,7 @@ impl<'a> Prefetcher<'a> {
                 self.acknowledgements.push(hash);
                 return None;
             }
-            CommitBody::Read(ReadMessage::Request { operations, .. }) => {
+            CommitBody::Read(ReadMessage::Request(ReadRequest { operations, .. })) => {
                 state.prefetch_rows();
                 self.shares.push(Share { partition, state, operations, logged: Logged::Nothing });
                 return Some(0);

@@ -58,8 +58,6 @@ pub struct Counters {
     pub restart_count: u64,
     /// Intents that a home gave up for an older transaction.
     pub revocation_count: u64,
-    /// Passes of strict reads at a cut.
-    pub cut_read_count: u64,
     /// Times that a read without locks started over.
     pub repeated_read_count: u64,
     /// Reads that began without locks, and then took them.

@@ -1,4 +1,4 @@
-//! A small file with two copies: the manifest or the cluster file.
+//! A small file with two copies: the manifest, the cluster file or the sequencer's file.
 //!
 //! The copies are overwritten in place, one after the other. So one is intact at any time, a change
 //! needs no free space, and damage to either loses nothing.
@@ -24,8 +24,15 @@ pub(crate) struct MirroredFile {
 
 impl MirroredFile {
     pub(crate) fn new(name: &str, options: &LogOptions) -> Self {
+        Self::with_allocation(
+            name,
+            MIN_ALLOCATED_BYTES.max(options.segment_bytes / ALLOCATION_DIVISOR),
+        )
+    }
+
+    /// Like [`Self::new`], with `allocated_bytes` for each copy.
+    pub(crate) fn with_allocation(name: &str, allocated_bytes: u64) -> Self {
         let names = [name.to_owned(), format!("{name}.copy")];
-        let allocated_bytes = MIN_ALLOCATED_BYTES.max(options.segment_bytes / ALLOCATION_DIVISOR);
         Self { names, intact_index: 0, has_durable_names: false, allocated_bytes }
     }
 

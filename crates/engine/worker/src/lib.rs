@@ -6,7 +6,10 @@
 
 mod worker;
 
-pub use stampede_base::{KindLatencies, MemoryShare, Pressure, Resources, Settings, output_budget};
+pub use stampede_base::{
+    FetchTicket, KindLatencies, MemoryShare, Pressure, Resources, Settings, TimestampSource,
+    output_budget,
+};
 pub use stampede_partition::feed::FeedMetrics;
 pub use stampede_protocol::handshake::Durability;
 pub use stampede_replication::{self as replication, Replica};
@@ -16,6 +19,6 @@ pub use stampede_transport::{
     select_link_owner,
 };
 pub use worker::{
-    Environment, LocalBatch, NotReady, Output, ReplayError, StatusScan, TurnIo, Worker,
-    WorkerMetrics, WorkerOptions,
+    Environment, LocalBatch, NotReady, Output, ReplayError, SharedSequencer, StatusScan, TurnIo,
+    Worker, WorkerMetrics, WorkerOptions,
 };

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use clap::Args;
 use indicatif::HumanBytes;
 use stampede_client::{Client, ConnectionString};
+use stampede_protocol::admin::sequencer::SequencerSnapshot;
 use stampede_protocol::admin::status::{
     ClusterStatus, FailureScope, MigrationStatus, PartitionState, PartitionStatus, RowName,
     TransactionSummary,
@@ -78,6 +79,7 @@ fn format_summary(status: &ClusterStatus, addresses: Vec<String>) -> String {
         Some(server) => format!("on server {server}"),
         None => "unavailable; repair and balancing wait for it".to_owned(),
     };
+    let sequencer = status.sequencer.as_ref().map(format_sequencer).unwrap_or_default();
     let role = match status.passive_role {
         Some(PassiveRole::Standby) => {
             "\nrole: standby; it refuses transactions. See `stampede standby status`"
@@ -87,11 +89,25 @@ fn format_summary(status: &ClusterStatus, addresses: Vec<String>) -> String {
     };
     let lag = status.standby_lag_seconds.map_or(String::new(), |lag| format!("\nlag: {lag:.1} s"));
     format!(
-        "cluster: {}{role}{lag}\npartitions: {} healthy, {} degraded, {} unavailable\nplanner: {planner}",
+        "cluster: {}{role}{lag}\npartitions: {} healthy, {} degraded, {} unavailable\nplanner: {planner}{sequencer}",
         ConnectionString { cluster_name: status.name, addresses, proxy_socket: None },
         count(PartitionState::Healthy),
         count(PartitionState::Degraded),
         count(PartitionState::Unavailable),
+    )
+}
+
+fn format_sequencer(sequencer: &SequencerSnapshot) -> String {
+    let format_member = |id| {
+        if sequencer.missing_members.contains(id) {
+            format!("{id} (missing)")
+        } else {
+            format!("{id}")
+        }
+    };
+    format!(
+        "\nsequencer: on servers {}",
+        Vec::from_iter(sequencer.members.iter().map(format_member)).join(", ")
     )
 }
 

@@ -50,7 +50,9 @@ fn replay_directory(name: &str) -> Worker {
     let mut recovery = Recovery::open(file_system, options).unwrap();
     let (address, http_address, zone) = Default::default();
     let options = WorkerOptions {
-        cuts: Default::default(),
+        sequencer: Default::default(),
+        sequencer_record: None,
+        clock_gain_us: Default::default(),
         reserved_fetch_bytes: Default::default(),
         output_bytes: Default::default(),
         settings: Settings::default(),

@@ -8,9 +8,7 @@ use stampede_protocol::error::ErrorCode;
 use tokio::time::{Instant, timeout};
 
 use crate::assembler::FileAssembler;
-use crate::capture::{
-    CaptureEvent, CaptureFailure, CaptureOptions, CaptureStream, Cut, UNCERTIFIED_MESSAGE,
-};
+use crate::capture::{CaptureEvent, CaptureFailure, CaptureOptions, CaptureStream, Cut};
 use crate::error::create_unavailable_error;
 use crate::{BackupError, BackupInfo, ReportProgress};
 
@@ -80,9 +78,6 @@ async fn copy_until_cut(
             }
             assembler.add_event(event)?;
         }
-    }
-    if stream.get_capture_mut().is_cut_overdue() {
-        return Err(create_unavailable_error(UNCERTIFIED_MESSAGE.to_owned()).into());
     }
     let message =
         format!("it has no known copy, or has had a transaction in doubt for {CUT_TIMEOUT:?}");

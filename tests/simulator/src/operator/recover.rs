@@ -98,7 +98,7 @@ impl Simulation {
         }
     }
 
-    /// Repairs every fault, and repeats [`Self::trust_remaining_disks`] while a partition may need it.
+    /// Repairs every fault, repeats [`Self::trust_remaining_disks`] while a partition may need it, and recovers the sequencer.
     #[track_caller]
     pub fn recover_from_lost_disk(&mut self, damaged_server: ServerId) {
         self.repair_all_faults();
@@ -114,6 +114,7 @@ impl Simulation {
             self.trust_remaining_disks(damaged_server);
             self.run_for(RETRY_INTERVAL);
         }
+        self.recover_sequencer();
     }
 }
 
@@ -146,6 +147,7 @@ pub fn recover_partition(
 ) {
     let recovery = Recovery::plan(simulation, partition, servers).expect("a recovery is needed");
     assert_eq!(recovery.remedy, remedy, "partition {partition}");
+    simulation.force_sequencer(servers);
     let deadline = simulation.get_time() + LIVENESS_TIMEOUT;
     while !recovery.is_complete(simulation) {
         assert!(

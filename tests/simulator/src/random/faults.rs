@@ -180,6 +180,7 @@ impl FaultInjector {
         if let Some(server) = self.damaged_server
             && simulation.is_healthy()
             && simulation.has_recovered(server)
+            && simulation.is_sequencer_healthy()
         {
             simulation.resume_server(server);
             simulation.set_disk_condition(server, DiskCondition::Healthy);

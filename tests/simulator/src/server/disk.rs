@@ -95,16 +95,19 @@ impl DiskDamage {
     }
 }
 
-/// Replays the data directory into workers, which `create_workers` makes from the cluster record.
+/// Replays the data directory into workers, which `create_workers` makes from the records of the cluster
+/// and of the sequencer.
 pub(super) fn recover_workers(
     file_system: &MemoryFileSystem,
     options: LogOptions,
-    mut create_workers: impl FnMut(Option<Vec<u8>>) -> Option<Vec<Worker>>,
-) -> Option<(WalWriter<MemoryFileSystem>, Vec<Worker>)> {
+    mut create_workers: impl FnMut(Option<Vec<u8>>, Option<Vec<u8>>) -> Option<Vec<Worker>>,
+) -> Option<(WalWriter<MemoryFileSystem>, stampede_wal::SequencerFile, Vec<Worker>)> {
     let mut recovery = Recovery::open(file_system.clone(), options).expect("the disk is readable");
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
+    let (sequencer_file, sequencer_record) =
+        recovery.open_sequencer_file().expect("the disk is readable");
     loop {
-        let mut workers = create_workers(cluster_record.clone())?;
+        let mut workers = create_workers(cluster_record.clone(), sequencer_record.clone())?;
         for partition in recovery.list_images() {
             let owner = workers.iter_mut().find(|worker| worker.get_replica(partition).is_some());
             let Some(worker) = owner else { continue };
@@ -125,7 +128,7 @@ pub(super) fn recover_workers(
                 let mut log = recovery.finish().expect("the disk is writable");
                 let free_bytes = if file_system.is_out_of_space() { 0 } else { u64::MAX };
                 log.reopen_last_segment(free_bytes).expect("the disk is writable");
-                return Some((log, workers));
+                return Some((log, sequencer_file, workers));
             }
             Err(error @ WalError::Damaged { .. }) => tracing::info!(%error, "repeating the replay"),
             Err(error) => panic!("the disk is not readable: {error}"),

@@ -3,6 +3,7 @@
 mod connections;
 mod disk;
 mod heartbeats;
+mod sequencer_file;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use stampede_worker::{Durability, ReplayError, Resources, Settings, Worker, Work
 pub use self::disk::{DiskCondition, DiskDamage, DiskSnapshot};
 use self::disk::{DiskThread, recover_workers};
 use self::heartbeats::HeartbeatThread;
+use self::sequencer_file::SequencerThread;
 use self::worker::{Input, WorkerThread};
 use crate::message::Node;
 use crate::network::{Io, Packet, Socket};
@@ -56,6 +58,7 @@ pub(crate) struct Process {
     pub restarts_after_exit: bool,
     threads: Vec<WorkerThread>,
     disk_thread: DiskThread,
+    sequencer_thread: SequencerThread,
     heartbeat_thread: HeartbeatThread,
     /// The virtual time at which the process's clock read zero.
     clock_origin: Timestamp,
@@ -141,8 +144,10 @@ impl Server {
         let incarnation = Incarnation(rng.random());
         let is_durable = options.settings.durability == Durability::Disk;
         let log_options = LogOptions { is_durable, seed: rng.random(), ..options.log };
-        let create_workers = |cluster_record: Option<Vec<u8>>| {
-            let (cuts, reserved_fetch_bytes, output_bytes) =
+        let create_workers = |cluster_record: Option<Vec<u8>>,
+                              sequencer_record: Option<Vec<u8>>| {
+            let sequencer = Arc::default();
+            let (clock_gain_us, reserved_fetch_bytes, output_bytes) =
                 (Arc::default(), Arc::default(), Arc::default());
             let create_worker = |worker_index| {
                 let worker_options = WorkerOptions {
@@ -153,11 +158,13 @@ impl Server {
                     info: self.info.clone(),
                     incarnation,
                     worker_index,
-                    cuts: Arc::clone(&cuts),
+                    clock_gain_us: Arc::clone(&clock_gain_us),
                     reserved_fetch_bytes: Arc::clone(&reserved_fetch_bytes),
                     output_bytes: Arc::clone(&output_bytes),
                     seed: rng.random(),
                     cluster_record: cluster_record.clone(),
+                    sequencer: Arc::clone(&sequencer),
+                    sequencer_record: sequencer_record.clone(),
                 };
                 match Worker::new(worker_options, Timestamp(0)) {
                     Err(ReplayError::UnsupportedVersion(_)) => None,
@@ -166,7 +173,8 @@ impl Server {
             };
             (0..self.info.worker_count).map(create_worker).collect()
         };
-        let Some((log, workers)) = recover_workers(&self.file_system, log_options, create_workers)
+        let Some((log, sequencer_file, workers)) =
+            recover_workers(&self.file_system, log_options, create_workers)
         else {
             return;
         };
@@ -187,6 +195,7 @@ impl Server {
             heartbeat_thread: HeartbeatThread::new(&threads, now),
             threads,
             disk_thread: DiskThread::new(log, id, self.file_system.clone(), options),
+            sequencer_thread: SequencerThread::new(sequencer_file, id, self.file_system.clone()),
             clock_origin: now,
             seeds,
             next_seed_time: now,
@@ -198,6 +207,7 @@ impl Server {
     pub fn kill_process(&mut self, io: &mut Io) {
         let Some(process) = self.process.take() else { return };
         if self.disk_condition == DiskCondition::Healthy {
+            process.sequencer_thread.interrupt_save(&mut io.scheduler.rng);
             process.disk_thread.interrupt_sync(&self.file_system, &mut io.scheduler.rng);
         }
         self.set_disk_condition(DiskCondition::Healthy);
@@ -257,6 +267,9 @@ impl Server {
         }
         if process.disk_thread.image_timer.take_expiry(io.scheduler.now) {
             process.disk_thread.finish_image_write(is_stalled, &mut io.scheduler);
+        }
+        if process.sequencer_thread.finish_save(is_stalled, &mut io.scheduler) {
+            process.threads[0].push_input(Input::SequencerRecordSaved, io);
         }
         process.send_sync_reports(io);
     }
@@ -339,6 +352,16 @@ impl Process {
         self.threads[0].push_input(Input::Requests(frames), io);
     }
 
+    /// Hands `frames` of the dead process `sender` to the first worker.
+    pub fn push_late_frames(
+        &mut self,
+        sender: stampede_protocol::membership::Member,
+        frames: Vec<u8>,
+        io: &mut Io,
+    ) {
+        self.threads[0].push_input(Input::LateFrames(sender, frames), io);
+    }
+
     pub fn send_to_peer(&mut self, peer: ServerId, frames: Vec<u8>, io: &mut Io) {
         self.threads[0].send_to_peer(peer, frames, io);
     }
@@ -390,6 +413,11 @@ impl Process {
         }
         let mut output = thread.run_turn(self.clock_origin, &options.cpu, io);
         let deadline = output.deadline;
+        if let Some(record) = output.sequencer_record.take() {
+            let latency = io.scheduler.draw_duration(2 * options.max_sync_latency)
+                + self.disk_thread.sync_delay;
+            self.sequencer_thread.start_save(record, latency, &mut io.scheduler);
+        }
         for batch in output.disk_batches.drain(..) {
             self.disk_thread.submit_batch(worker_index, batch, &mut io.scheduler);
         }

@@ -27,6 +27,9 @@ pub(super) enum Input {
     Packet(Socket, Packet),
     Local(LocalBatch),
     Synced(SyncReport),
+    SequencerRecordSaved,
+    /// Frames of a process whose connection has outlived it.
+    LateFrames(stampede_protocol::membership::Member, Vec<u8>),
     Shutdown,
     /// Request frames from a client that ignores the answers.
     Requests(Vec<u8>),
@@ -246,6 +249,7 @@ pub(super) struct TurnOutput {
     /// When the next turn is due.
     pub deadline: Timestamp,
     pub disk_batches: Vec<DiskBatch>,
+    pub sequencer_record: Option<Vec<u8>>,
     pub local_batches: Vec<(u16, LocalBatch)>,
     peer_frames: Vec<(ServerId, Vec<u8>)>,
     client_frames: Vec<(Socket, Vec<u8>)>,
@@ -280,6 +284,12 @@ impl SimulatedIo<'_> {
             }
             Input::Local(batch) => worker.handle_local(batch),
             Input::Synced(report) => worker.handle_synced(report),
+            Input::SequencerRecordSaved => worker.handle_sequencer_record_saved(),
+            Input::LateFrames(sender, bytes) => {
+                worker
+                    .handle_frames(stampede_worker::Origin::Peer(sender), delay, &bytes)
+                    .expect("every frame is valid");
+            }
             Input::Shutdown => worker.begin_shutdown(),
             Input::Requests(bytes) => {
                 let origin =
@@ -323,6 +333,10 @@ impl TurnIo for SimulatedIo<'_> {
 
     fn persist_batch(&mut self, _: &Worker, batch: DiskBatch) {
         self.output.disk_batches.push(batch);
+    }
+
+    fn persist_sequencer_record(&mut self, record: Vec<u8>) {
+        self.output.sequencer_record = Some(record);
     }
 
     fn transmit_output(&mut self, output: Output<'_>) {

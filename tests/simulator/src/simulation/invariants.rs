@@ -23,6 +23,7 @@ pub(super) struct InvariantChecker {
     next_partition_index: usize,
     turn_count: u64,
     allows_rival_groups: bool,
+    pub fetches: super::sequencer::FetchChecker,
 }
 
 impl InvariantChecker {
@@ -30,6 +31,7 @@ impl InvariantChecker {
     pub fn check_worker(&mut self, worker: &Worker, partition_count: u16) {
         let total_count = usize::from(partition_count) + 1;
         self.turn_count += 1;
+        self.fetches.check_worker(worker);
         if total_count <= PARTITIONS_PER_TURN
             || self.turn_count.is_multiple_of(LARGE_LOCK_CHECK_INTERVAL)
         {
@@ -56,11 +58,13 @@ impl Simulation {
     /// Records that all servers have returned to old disks, so that their logs continue no earlier state.
     pub fn record_cluster_rollback(&mut self) {
         self.invariants.partitions.clear();
+        self.allow_lost_ticks();
     }
 
     /// Stops comparing the replicas with each other, for a test in which old disks elect a second group.
     pub fn allow_rival_groups(&mut self) {
         self.invariants.allows_rival_groups = true;
+        self.allow_lost_ticks();
     }
 
     /// Records which copies of `partition` the operator gives up by requesting `quorum`.

@@ -8,6 +8,7 @@ mod invariants;
 mod placement;
 mod requests;
 pub mod sale_latency;
+mod sequencer;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};

@@ -9,8 +9,8 @@ use stampede_sim::operator::{Backup, CaptureDriver, RestoreStream, recover_parti
 use stampede_sim::{DiskDamage, Options, Simulation, Ticket};
 
 mod additions;
-mod certified_cuts;
 mod continuous;
+mod cuts;
 mod feeds;
 mod forced_elections;
 mod log_leases;

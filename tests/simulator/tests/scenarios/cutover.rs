@@ -85,14 +85,14 @@ fn is_take_over(message: &Message, is_receiver: impl Fn(ServerId) -> bool) -> bo
 }
 
 #[test]
-fn cutover_takes_one_round_trip() {
+fn cutover_takes_one_round_trip_and_one_fetch() {
     for seed in 0..4 {
         let mut simulation = create_distant_cluster(seed);
         let [source, follower, _] = simulation.get_members(HOME);
         let target = if seed % 2 == 0 { simulation.find_spare_server(HOME) } else { follower };
         let probe = create_deposit(&simulation, &[HOME]);
         // The client has no connection to the first target, which costs one more.
-        for (server, gap_limit) in [(target, 2.4), (source, 1.4)] {
+        for (server, gap_limit) in [(target, 3.4), (source, 2.4)] {
             let pause = measure_move(&mut simulation, HOME, server, &probe);
             assert_eq!(simulation.find_primary(HOME), Some(server));
             assert!(pause.max_gap < gap_limit, "seed {seed}: {pause:?}");
@@ -102,8 +102,8 @@ fn cutover_takes_one_round_trip() {
 
 #[test]
 fn transfers_wait_for_no_timeout_when_their_home_or_participant_moves() {
-    // A transfer takes four round trips. An attempt that the home aborts is repeated.
-    for (partition, latency_limit) in [(HOME, 7.5), (PARTICIPANT, 5.5)] {
+    // A transfer takes four round trips. An attempt that the home aborts is repeated, and a new primary fetches (R78).
+    for (partition, latency_limit) in [(HOME, 7.5), (PARTICIPANT, 6.5)] {
         let mut simulation = create_distant_cluster(0);
         let (target, probe) =
             (simulation.find_spare_server(partition), create_transfer(&simulation));
@@ -128,7 +128,7 @@ fn primary_serves_until_the_backlog_of_its_successor_is_gone() {
             );
         }
         let ticket = simulation.start_transaction(PROBE_CLIENT_INDEX, &probe);
-        simulation.run_for(ROUND_TRIP * 5 / 2);
+        simulation.run_for(ROUND_TRIP * 7 / 2);
         assert!(probe_count < 10 || simulation.has_reply(ticket), "probe {probe_count} is late");
     }
     assert_eq!(simulation.find_primary(HOME), Some(source));
@@ -147,7 +147,7 @@ fn successor_asks_for_the_votes_that_it_lacks() {
     });
     let pause = measure_move(&mut simulation, HOME, target, &probe);
     assert_eq!((lost_count.get(), simulation.find_primary(HOME)), (2, Some(target)));
-    assert!(pause.max_gap < 3.0, "{pause:?}");
+    assert!(pause.max_gap < 4.0, "{pause:?}");
 }
 
 #[test]

@@ -13,7 +13,8 @@ use crate::support::*;
 
 #[test]
 fn write_is_neither_acknowledged_nor_visible_while_both_followers_are_paused() {
-    let mut simulation = create_cluster(Options::new(1, 3));
+    // The sequencer keeps its quorum, so the primary logs the write.
+    let mut simulation = create_cluster(Options::new(1, 5));
     let [_, followers @ ..] = simulation.get_members(HOME);
     followers.into_iter().for_each(|follower| simulation.pause_server(follower));
     let write = simulation.start_transaction(1, &create_deposit(&simulation, &[HOME]));
@@ -131,8 +132,8 @@ fn commits_resume_in_time_when_the_only_seed_of_the_client_falls_silent() {
 
 #[test]
 fn commits_continue_without_the_planner() {
-    let mut simulation = create_cluster(Options { partition_count: 1, ..Options::new(1, 6) });
-    // The planner's partition and the data partition get different servers.
+    let mut simulation = create_cluster(Options { partition_count: 1, ..Options::new(1, 9) });
+    // The planner's partition, the data partition and the sequencer's majority get different servers.
     let planner_servers = simulation.get_members(PartitionId::SYSTEM);
     let data_servers = simulation.get_members(HOME);
     let failed_servers: Vec<_> =

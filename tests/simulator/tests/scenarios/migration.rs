@@ -98,10 +98,14 @@ impl Migration {
         let is_reached = if let Step::HandingOver = step {
             // A source without held outputs would resign in the turn of its pause.
             self.run_to_step(Step::Joint);
-            let mut read = Transaction::new();
-            read.get(("absent", &self.simulation.find_key(PARTITION)));
+            let request = stampede_protocol::transaction::TransactionRequest::GetUnixTime;
+            let (target, body) = (
+                stampede_client::Target::Primary(PARTITION),
+                stampede_protocol::client::RequestBody::Transaction(request),
+            );
             (0..1000).any(|_| {
-                self.simulation.start_transaction(0, &read);
+                self.simulation
+                    .start_request(0, |machine, token| machine.call(target, &body, None, token));
                 self.run_until_step(step, Duration::from_micros(50))
             })
         } else {

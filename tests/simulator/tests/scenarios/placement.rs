@@ -328,7 +328,8 @@ fn client_generation_advances_everywhere_and_survives_a_power_cut_without_the_pl
     );
 
     let system_members = simulation.get_members(PartitionId::SYSTEM);
-    let [survivor, ..] = system_members;
+    // It is the fourth member of the sequencer that restarts.
+    let [.., survivor] = system_members;
     let others =
         simulation.list_servers().into_iter().filter(|server| !system_members.contains(server));
     let others: Vec<_> = others.collect();

@@ -1,4 +1,4 @@
-//! Read-only transactions that take no locks (R27 to R30).
+//! Read-only transactions that take no locks (R77, R82, R83).
 
 mod closed_timestamps;
 mod feed_order;
@@ -11,9 +11,10 @@ mod timestamp_order;
 mod write_delays;
 
 use stampede_client::Commit;
+use stampede_protocol::commit::{CommitBody, ReadMessage};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Consistency, Transaction};
-use stampede_sim::{Simulation, Ticket};
+use stampede_sim::{Message, Simulation, Ticket};
 
 use crate::support::*;
 
@@ -35,6 +36,10 @@ fn start_read(
     let mut read = read.clone();
     read.set_consistency(consistency);
     simulation.start_transaction(client_index, &read)
+}
+
+fn is_read_request(message: &Message) -> bool {
+    matches!(get_commit_body(message), Some(CommitBody::Read(ReadMessage::Request(_))))
 }
 
 fn decode_balances(read: &Transaction, commit: &Commit) -> Vec<i64> {

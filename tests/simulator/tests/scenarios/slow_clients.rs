@@ -133,13 +133,12 @@ fn workers_at_the_memory_limit_share_one_budget_for_large_results() {
     };
     let start_count = count_reads(&simulation);
 
-    // The results stay in the output gates while the followers answer nothing.
+    // The results stay in the output gates while the followers acknowledge nothing.
     simulation.set_out_of_memory(server, true);
-    for follower in simulation.list_servers().into_iter().filter(|&other| other != server) {
-        for worker_index in 0..simulation.iterate_workers(follower).count() {
-            simulation.stall_worker(follower, worker_index, Duration::from_millis(160));
-        }
-    }
+    crate::support::intercept(&mut simulation, stampede_sim::Verdict::Hold, move |message| {
+        message.destination == server.into()
+            && matches!(message.body, stampede_sim::Body::Acknowledge(_))
+    });
     let requests = clients.into_iter().zip(reads.iter().cycle());
     let tickets =
         Vec::from_iter(requests.map(|(index, read)| simulation.start_transaction(index, read)));
@@ -149,6 +148,8 @@ fn workers_at_the_memory_limit_share_one_budget_for_large_results() {
         held_bytes > 0 && held_bytes < 40 << 20,
         "the server holds {held_bytes} bytes of results"
     );
+    simulation.clear_filter();
+    simulation.release_held_messages();
 
     for ticket in tickets {
         simulation.wait_for_transaction(ticket).expect("the reads resume after the stall");

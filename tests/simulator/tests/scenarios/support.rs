@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
@@ -165,4 +166,10 @@ pub fn capture_before_clearing_filter(simulation: &mut Simulation) -> Backup {
     simulation.clear_filter();
     capture.wait_for_cut(simulation, timestamp);
     capture.load_backup(CommitTimestamp(timestamp.0 - 1))
+}
+
+/// Returns `options` for a cluster whose upgrade is not finalized, and which so has no sequencer.
+pub fn disable_sequencer(mut options: Options) -> Options {
+    options.settings.supported_versions.max = ClusterVersion::SECOND;
+    options
 }

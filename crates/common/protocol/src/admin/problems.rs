@@ -32,8 +32,14 @@ pub(super) fn find_problems(
     suspicions: &BTreeSet<(ServerId, ServerId)>,
     blocked_drains: &BTreeMap<ServerId, String>,
 ) -> Vec<Problem> {
-    let checks =
-        [check_availability, check_capacity, check_latency, check_copies, check_in_doubt_rows];
+    let checks = [
+        check_availability,
+        check_sequencer,
+        check_capacity,
+        check_latency,
+        check_copies,
+        check_in_doubt_rows,
+    ];
     let mut problems: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
     problems.extend(check_failures(status));
     problems.extend(check_reachability(status, diagnostics));
@@ -118,6 +124,29 @@ fn check_availability(status: &ClusterStatus) -> Option<Problem> {
         }
     };
     Some(Problem { severity: Severity::Critical, summary, advice })
+}
+
+fn check_sequencer(status: &ClusterStatus) -> Option<Problem> {
+    let sequencer = status.sequencer.as_ref()?;
+    let servers = list_servers(status, |server| sequencer.missing_members.contains(&server.id));
+    if !sequencer.has_quorum {
+        let advice = format!(
+            "Writes and strict reads need a majority of its members. Start {}. Only if a disk is lost, run \
+ `stampede recover --trust-disks`.",
+            servers.as_deref().unwrap_or("the servers that are down")
+        );
+        return Some(Problem {
+            severity: Severity::Critical,
+            summary: "the sequencer has no quorum".to_owned(),
+            advice,
+        });
+    }
+    // One missing member of three also degrades the partitions, which says the same.
+    (sequencer.missing_members.len() > 1).then_some(Problem {
+        severity: Severity::Warning,
+        summary: "the sequencer cannot lose another member".to_owned(),
+        advice: format!("Stop no further member. Start or replace {}.", servers?),
+    })
 }
 
 fn check_copies(status: &ClusterStatus) -> Option<Problem> {

@@ -17,6 +17,7 @@ use super::status::{
     ServerState, ServerStatus, Severity,
 };
 use crate::control::{PartitionLoad, PartitionReport, ServerDiagnostics, ServerReport, WorkerLoad};
+use crate::frame::read_trailing_field;
 use crate::id::{PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::peer::GrowthLimit;
@@ -87,6 +88,9 @@ pub struct ClusterSnapshot {
     pub suspicions: BTreeSet<(ServerId, ServerId)>,
     /// Each draining server that has a copy without a target, with the cause.
     pub blocked_drains: BTreeMap<ServerId, String>,
+    /// The members of the sequencer, if the cluster has one and the planner has answered.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub sequencer: Option<super::sequencer::SequencerSnapshot>,
 }
 
 /// What is known of one server.
@@ -220,6 +224,7 @@ impl ClusterSnapshot {
             transactions: self.activity.into_summary(),
             problems: Vec::new(),
             headroom,
+            sequencer: self.sequencer,
         };
         let problems = find_problems(
             &status,

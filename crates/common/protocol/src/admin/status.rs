@@ -46,6 +46,9 @@ pub struct ClusterStatus {
     /// The worst loss of one server and, with several zones, of one zone. It is empty without the planner.
     #[serde(default)]
     pub headroom: Vec<Headroom>,
+    /// The servers that date all transactions. It is absent without the planner, and below cluster version 3.
+    #[serde(default)]
+    pub sequencer: Option<super::sequencer::SequencerSnapshot>,
 }
 
 /// The predicted effect of one failure at the present load and data size.

@@ -1,10 +1,10 @@
-//! The hybrid logical clock from which a worker draws votes and commit timestamps (R24, R27, R28).
+//! The clock from which a worker draws votes and commit timestamps (R24, R74).
 
 use serde::{Deserialize, Serialize};
 
 use crate::time::CommitTimestamp;
 
-/// Asks a server to issue only timestamps above `timestamp`, or confirms that it does (R39).
+/// The request of a home of release 0.3.0, which a server only repeats in its answer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ClockFloor {
     /// The worker that asks.

@@ -3,11 +3,13 @@
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::{AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare, ReadMessage, ReadStep};
-use crate::cut::{Cut, MemberDigest};
+use super::{
+    AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare, ReadMessage, ReadRequest,
+    RetiredRead,
+};
 use crate::encoding::{append_bytes, read_slice, write_slice};
 use crate::frame::{FrameBody, decode, encode};
-use crate::id::{Incarnation, PartitionId, ServerId, TransactionId};
+use crate::id::{PartitionId, ServerId, TransactionId};
 use crate::peer::Relay;
 use crate::time::CommitTimestamp;
 
@@ -28,12 +30,27 @@ const WOUND: u8 = 10;
 const INQUIRE: u8 = 11;
 const ACKNOWLEDGE: u8 = 12;
 const REPLICATING: u8 = 13;
+/// A rare [`ReadMessage`], whose kind is the first byte after the header.
 const READ: u8 = 14;
-/// The two most frequent kinds of [`ReadMessage`].
-const READ_CUT: u8 = 30;
-const READ_RESULTS: u8 = 31;
+/// A vote of release 0.3.0 with a write to the table of a feed.
 const PREPARED_FEED_WRITE: u8 = 15;
 const COMMIT_WITH_BINDINGS: u8 = 16;
+const RETIRED_READ_REQUEST: u8 = 30;
+const RETIRED_READ_RESULTS: u8 = 31;
+const READ_REQUEST: u8 = 32;
+const STALE_READ_REQUEST: u8 = 33;
+const READ_RESULTS: u8 = 34;
+
+/// The kinds of [`READ`]. Those between the first two are answers of release 0.3.0.
+mod read_kind {
+    pub const RETIRED_REQUEST: u8 = 0;
+    pub const FAILED: u8 = 3;
+    pub const OUTDATED: u8 = 4;
+    pub const NEEDS_LOCKS: u8 = 5;
+    pub const PUSH: u8 = 6;
+    pub const PUSHED: u8 = 7;
+    pub const OVERDUE: u8 = 8;
+}
 
 /// The start of every message. Results or an error follow, up to the end of the frame.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -77,9 +94,6 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Abort => (ABORT, 0),
             CommitBody::Release(reservation) => (RELEASE, reservation),
             CommitBody::Running => (RUNNING, 0),
-            CommitBody::Prepared { intent_index, has_feed_write: true, .. } => {
-                (PREPARED_FEED_WRITE, intent_index)
-            }
             CommitBody::Prepared { intent_index, .. } => (PREPARED, intent_index),
             CommitBody::Rejected { digest, .. } => (REJECTED, digest.map_or(u64::MAX, u64::from)),
             CommitBody::Oversized { result_bytes } => (OVERSIZED, result_bytes.into()),
@@ -89,14 +103,12 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Inquire(intent_index) => (INQUIRE, intent_index),
             CommitBody::Acknowledge => (ACKNOWLEDGE, 0),
             CommitBody::Replicating => (REPLICATING, 0),
-            CommitBody::Read(ReadMessage::Request {
-                step: ReadStep::ReadCut(_),
-                max_result_bytes,
-                ..
-            }) => (READ_CUT, max_result_bytes.into()),
-            CommitBody::Read(ReadMessage::Results { was_busy, .. }) => {
-                (READ_RESULTS, was_busy.into())
+            CommitBody::Read(ReadMessage::Request(request)) => {
+                let kind = if request.is_stale { STALE_READ_REQUEST } else { READ_REQUEST };
+                (kind, request.timestamp.0)
             }
+            CommitBody::Read(ReadMessage::Results { timestamp, .. }) => (READ_RESULTS, timestamp.0),
+            CommitBody::Read(ReadMessage::Retired(read)) => (read.kind, read.argument),
             CommitBody::Read(_) => (READ, 0),
         };
         let header = Header {
@@ -131,26 +143,51 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
                 append_bytes(output, results);
             }
             CommitBody::Rejected { error, .. } => encode(output, error),
-            CommitBody::Commit(DecidedIntent { decider, bindings: bindings @ [_, ..], .. }) => {
-                write_slice(output, bindings);
-                decider.inspect(|decider| output.extend_from_slice(&decider.0.to_le_bytes()));
+            CommitBody::Commit(DecidedIntent { bindings: bindings @ [_, ..], .. }) => {
+                write_slice(output, bindings)
             }
-            CommitBody::Commit(DecidedIntent { decider: Some(decider), .. }) => {
-                output.extend_from_slice(&decider.0.to_le_bytes())
-            }
-            CommitBody::Read(ReadMessage::Request {
-                step: ReadStep::ReadCut(cut),
-                operations,
-                ..
-            }) => {
-                output.extend_from_slice([cut.timestamp.0, cut.members.0].map(U64::new).as_bytes());
-                append_bytes(output, operations);
-            }
-            CommitBody::Read(ReadMessage::Results { results, .. }) => append_bytes(output, results),
-            CommitBody::Read(message) => encode(output, message),
+            CommitBody::Read(message) => write_read_fields(output, message),
             _ => {}
         }
     }
+}
+
+/// Appends what follows the header of `message`.
+#[inline]
+fn write_read_fields(output: &mut Vec<u8>, message: &ReadMessage) {
+    match message {
+        ReadMessage::Request(request) => {
+            output.extend_from_slice(&request.max_result_bytes.to_le_bytes());
+            append_bytes(output, request.operations);
+        }
+        ReadMessage::Results { results, .. } => append_bytes(output, results),
+        ReadMessage::Failed(error) => encode(output, &(read_kind::FAILED, error)),
+        ReadMessage::Outdated => output.push(read_kind::OUTDATED),
+        ReadMessage::Overdue => output.push(read_kind::OVERDUE),
+        ReadMessage::NeedsLocks => output.push(read_kind::NEEDS_LOCKS),
+        ReadMessage::Push => output.push(read_kind::PUSH),
+        ReadMessage::Pushed => output.push(read_kind::PUSHED),
+        ReadMessage::Retired(read) => append_bytes(output, read.bytes),
+    }
+}
+
+/// Decodes a rare [`ReadMessage`] from the `kind` and the `argument` of its header, and the `bytes` after that.
+fn decode_rare_read(kind: u8, argument: u64, bytes: &[u8]) -> Option<ReadMessage<'_>> {
+    let keep_bytes =
+        |is_request| ReadMessage::Retired(RetiredRead { is_request, kind, argument, bytes });
+    if kind != READ {
+        return Some(keep_bytes(kind == RETIRED_READ_REQUEST));
+    }
+    Some(match *bytes.first()? {
+        read_kind::FAILED => ReadMessage::Failed(decode(&bytes[1..]).ok()?),
+        read_kind::OUTDATED => ReadMessage::Outdated,
+        read_kind::OVERDUE => ReadMessage::Overdue,
+        read_kind::NEEDS_LOCKS => ReadMessage::NeedsLocks,
+        read_kind::PUSH => ReadMessage::Push,
+        read_kind::PUSHED => ReadMessage::Pushed,
+        other @ ..read_kind::FAILED => keep_bytes(other == read_kind::RETIRED_REQUEST),
+        _ => return None,
+    })
 }
 
 /// Decodes the body of a peer's frame, if it is a valid commit message.
@@ -176,20 +213,15 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         }
         COMMIT | COMMIT_WITH_BINDINGS => {
             let bindings = if header.kind == COMMIT { &[] } else { read_slice(&mut remainder)? };
-            let decider = U64::read_from_bytes(remainder).ok().map(|bits| Incarnation(bits.get()));
-            CommitBody::Commit(DecidedIntent { index: argument, decider, bindings })
+            // Release 0.3.0 appends the process that has decided.
+            CommitBody::Commit(DecidedIntent { index: argument, bindings })
         }
         ABORT => CommitBody::Abort,
         RELEASE => CommitBody::Release(argument),
         RUNNING => CommitBody::Running,
         PREPARED | PREPARED_FEED_WRITE => {
             let (digest, results) = U32::ref_from_prefix(remainder).ok()?;
-            CommitBody::Prepared {
-                intent_index: argument,
-                digest: digest.get(),
-                has_feed_write: header.kind == PREPARED_FEED_WRITE,
-                results,
-            }
+            CommitBody::Prepared { intent_index: argument, digest: digest.get(), results }
         }
         REJECTED => CommitBody::Rejected {
             error: decode(remainder).ok()?,
@@ -202,22 +234,22 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         INQUIRE => CommitBody::Inquire(argument),
         ACKNOWLEDGE => CommitBody::Acknowledge,
         REPLICATING => CommitBody::Replicating,
-        READ_CUT => {
-            let ([timestamp, members], operations) = <[U64; 2]>::ref_from_prefix(remainder).ok()?;
-            let cut = Cut {
-                timestamp: CommitTimestamp(timestamp.get()),
-                members: MemberDigest(members.get()),
-            };
-            CommitBody::Read(ReadMessage::Request {
-                step: ReadStep::ReadCut(cut),
-                max_result_bytes: argument.try_into().ok()?,
+        READ_REQUEST | STALE_READ_REQUEST => {
+            let (max_result_bytes, operations) = U32::ref_from_prefix(remainder).ok()?;
+            CommitBody::Read(ReadMessage::Request(ReadRequest {
+                timestamp: CommitTimestamp(argument),
+                is_stale: header.kind == STALE_READ_REQUEST,
+                max_result_bytes: max_result_bytes.get(),
                 operations,
-            })
+            }))
         }
-        READ_RESULTS => {
-            CommitBody::Read(ReadMessage::Results { was_busy: argument != 0, results: remainder })
+        READ_RESULTS => CommitBody::Read(ReadMessage::Results {
+            timestamp: CommitTimestamp(argument),
+            results: remainder,
+        }),
+        READ | RETIRED_READ_REQUEST | RETIRED_READ_RESULTS => {
+            CommitBody::Read(decode_rare_read(header.kind, argument, remainder)?)
         }
-        READ => CommitBody::Read(decode(remainder).ok()?),
         _ => return None,
     };
     let relay = Relay {
@@ -246,6 +278,20 @@ mod tests {
             needs_validation: false,
             operations: b"get",
         };
+        let request = ReadRequest {
+            timestamp: CommitTimestamp(21),
+            is_stale: false,
+            max_result_bytes: 23,
+            operations: b"get",
+        };
+        let create_retired_read = |is_request, kind, bytes| {
+            CommitBody::Read(ReadMessage::Retired(RetiredRead {
+                is_request,
+                kind,
+                argument: 0,
+                bytes,
+            }))
+        };
         for body in [
             CommitBody::Prepare(prepare),
             CommitBody::Prepare(Prepare {
@@ -254,42 +300,28 @@ mod tests {
                 ..prepare
             }),
             CommitBody::Prepare(Prepare { transaction_id: "1-2-3-4".parse().ok(), ..prepare }),
-            CommitBody::Commit(DecidedIntent { index: u64::MAX, decider: None, bindings: b"" }),
-            CommitBody::Commit(DecidedIntent {
-                index: 1,
-                decider: Some(Incarnation(2)),
-                bindings: b"east",
+            CommitBody::Commit(DecidedIntent { index: u64::MAX, bindings: b"" }),
+            CommitBody::Commit(DecidedIntent { index: 1, bindings: b"east" }),
+            CommitBody::Read(ReadMessage::Results {
+                timestamp: CommitTimestamp(20),
+                results: b"row",
             }),
-            CommitBody::Commit(DecidedIntent {
-                index: 19,
-                decider: Some(Incarnation(20)),
-                bindings: b"",
-            }),
-            CommitBody::Read(ReadMessage::Results { was_busy: true, results: b"row" }),
-            CommitBody::Read(ReadMessage::Request {
-                step: ReadStep::ReadCut(Cut {
-                    timestamp: CommitTimestamp(21),
-                    members: MemberDigest(22),
-                }),
-                max_result_bytes: 23,
-                operations: b"get",
-            }),
+            CommitBody::Read(ReadMessage::Request(request)),
+            CommitBody::Read(ReadMessage::Request(ReadRequest { is_stale: true, ..request })),
+            CommitBody::Read(ReadMessage::Failed(Error::new(ErrorCode::Conflict, "cause"))),
             CommitBody::Read(ReadMessage::Outdated),
+            CommitBody::Read(ReadMessage::Overdue),
+            CommitBody::Read(ReadMessage::NeedsLocks),
+            CommitBody::Read(ReadMessage::Push),
+            CommitBody::Read(ReadMessage::Pushed),
+            create_retired_read(true, READ, &[read_kind::RETIRED_REQUEST, 0, 23, 0]),
+            create_retired_read(false, READ, &[1, 7, 1]),
+            create_retired_read(true, RETIRED_READ_REQUEST, b"cut and operations"),
+            create_retired_read(false, RETIRED_READ_RESULTS, b"row"),
             CommitBody::Abort,
             CommitBody::Release(4),
             CommitBody::Running,
-            CommitBody::Prepared {
-                intent_index: 5,
-                digest: 16,
-                has_feed_write: false,
-                results: b"row",
-            },
-            CommitBody::Prepared {
-                intent_index: 5,
-                digest: 16,
-                has_feed_write: true,
-                results: b"",
-            },
+            CommitBody::Prepared { intent_index: 5, digest: 16, results: b"row" },
             CommitBody::Rejected {
                 error: Error::new(ErrorCode::Conflict, "cause").with_operation_index(6),
                 digest: Some(17),

@@ -12,9 +12,9 @@ pub use self::attempt::{AttemptId, HomeToken};
 pub use self::clock::{ClockFloor, CommitClock};
 pub(crate) use self::codec::COMMIT_MESSAGE_TAG;
 pub use self::codec::read_commit_message;
-pub use self::read::{ReadMessage, ReadStep};
+pub use self::read::{ReadMessage, ReadRequest, RetiredRead};
 use crate::error::Error;
-use crate::id::{Incarnation, LogIndex, TransactionId};
+use crate::id::{LogIndex, TransactionId};
 use crate::time::CommitTimestamp;
 
 /// A message from the primary of one data partition to the primary of another.
@@ -56,8 +56,6 @@ pub enum CommitBody<'a> {
         intent_index: LogIndex,
         /// See [`AttemptId::compute_digest`].
         digest: u32,
-        /// Whether the intent writes a row in the table of a feed (R39).
-        has_feed_write: bool,
         /// The encoded results of the participant's operations.
         results: &'a [u8],
     },
@@ -97,8 +95,6 @@ pub enum CommitBody<'a> {
 pub struct DecidedIntent<'a> {
     /// The log index of the intent.
     pub index: LogIndex,
-    /// The process that took the decision, unless the home has changed its primary or its worker since (R30).
-    pub decider: Option<Incarnation>,
     /// The encoded [`Bindings`](crate::placeholder::Bindings) of its placeholders (R42).
     pub bindings: &'a [u8],
 }

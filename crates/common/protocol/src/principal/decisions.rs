@@ -95,6 +95,7 @@ fn decide_request(body: &RequestBody) -> &'static [Grant] {
             | PlannerRequest::AdvanceClientGeneration(_)
             | PlannerRequest::MigrateAndPin { .. }
             | PlannerRequest::FinalizeUpgrade
+            | PlannerRequest::RecoverSequencer
             | PlannerRequest::ReportLoadProgress(..) => ONLY_ADMIN,
         },
         // A `stream_id` names only a stream of the same connection.
@@ -180,11 +181,6 @@ fn decide_transaction_request(request: &TransactionRequest) -> &'static [Grant] 
                 // A lease displaces only those of the same precedence, and keeps the log only within its budget.
                 reader_id: _,
                 is_resumable: _,
-                // Any strict read of a busy row makes the servers run cuts too.
-                min_cut: _,
-                demands_cuts: _,
-                // An export must be able to end. The period of the cuts stays within its limit.
-                is_cut_overdue: _,
                 retained_index: _,
                 // The page holds only `tables`.
                 is_standby: _,

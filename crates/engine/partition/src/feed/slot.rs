@@ -1,14 +1,12 @@
 //! What each write of a primary needs to know of its feeds.
 
-use crate::execution::{Access, Mode};
+use crate::execution::Access;
 use crate::history::RowChange;
-use stampede_mutation::is_mutated;
 use stampede_protocol::error::Error;
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::split_group;
-use stampede_protocol::time::CommitTimestamp;
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 
@@ -32,8 +30,6 @@ pub struct FeedSlot {
     pub data_loss_index: LogIndex,
     /// Its last restore or forced recovery, or 0.
     pub recovery_index: LogIndex,
-    /// From this timestamp on, no write waits for an intent of an earlier primary (R39).
-    pub lock_end: CommitTimestamp,
 }
 
 impl FeedSlot {
@@ -80,17 +76,6 @@ impl FeedSlot {
     /// Returns whether the rows of `group` are in the table of a feed.
     pub fn has_group(&self, group: &[u8]) -> bool {
         self.feeds.as_ref().is_some_and(|feeds| feeds.has_group(group))
-    }
-
-    /// Returns whether one of `accesses` writes a row in the table of a feed.
-    #[inline]
-    pub fn has_write(&self, accesses: &[Access]) -> bool {
-        self.is_some()
-            && accesses.iter().any(|access| {
-                (access.mode == Mode::Add
-                    || access.is_write() && !is_mutated("feed-orders-only-additions"))
-                    && self.has_group(access.key.group)
-            })
     }
 
     /// Adds `change`, of the entry `index`, to `builder` if a feed has its table.
@@ -176,11 +161,6 @@ impl FeedSlot {
             }
         }
         name.filter(|_| queued_bytes > freed_bytes)
-    }
-
-    /// Returns the number of tables of all feeds.
-    pub fn count_tables(&self) -> usize {
-        self.feeds.as_ref().map_or(0, |feeds| feeds.queues.len())
     }
 
     /// Carries out `request`. The caller finishes the open entry.

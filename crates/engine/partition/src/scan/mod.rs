@@ -60,7 +60,7 @@ struct ScanCursor<'a> {
 #[derive(Default, Serialize, Deserialize)]
 struct ScanBounds {
     /// No commit that was acknowledged before the scan began is above it. It is known once the intents below
-    /// `start_index` are resolved (R29).
+    /// `start_index` are resolved.
     min_timestamp: Option<CommitTimestamp>,
     inserted_range: Option<InsertedRange>,
 }

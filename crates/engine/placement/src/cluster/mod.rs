@@ -50,6 +50,7 @@ pub(crate) struct Cluster {
     history: BTreeSet<(u64, Subject)>,
     sequences: BTreeMap<Subject, u64>,
     pub started_at: Timestamp,
+    pub sequencer: crate::sequencer::Sequencer,
 }
 
 impl Cluster {
@@ -158,6 +159,8 @@ impl Cluster {
     pub fn raise_cluster_version(&mut self, version: ClusterVersion) {
         if version > self.record.cluster_version {
             self.update_record(|record| record.cluster_version = version);
+            // The sequencer is created in the same entry as its version.
+            self.sequencer.is_step_due = true;
         }
     }
 

@@ -34,6 +34,7 @@ pub(crate) struct Server {
     pub incarnation: Option<Incarnation>,
     pub versions: Option<ServerVersions>,
     pub release: Option<String>,
+    pub sequencer: stampede_protocol::sequencer::SequencerStatus,
     /// The time of the last report, or of this planner's start.
     pub reported_at: Timestamp,
     /// The furthest that any start since that report has loaded its data.

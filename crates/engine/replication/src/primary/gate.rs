@@ -6,7 +6,7 @@ use stampede_base::{ByteQueue, Trace};
 use stampede_mutation::is_mutated;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::frame::{Frame, FrameBody};
-use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::id::PartitionId;
 use stampede_transport::{ClientHandle, Destination};
 
 use super::attachments::{AttachedRounds, add_output, select_forwarder};
@@ -63,8 +63,6 @@ pub struct OutputGate {
     /// The number of outputs for clients.
     response_count: usize,
     traces: VecDeque<HeldTrace>,
-    /// The outputs that wait only for the commit of an earlier entry, and so pass `outputs`.
-    late_outputs: ByteQueue<(LogIndex, Destination, PartitionId)>,
     pub attached: AttachedRounds,
 }
 
@@ -75,19 +73,6 @@ impl OutputGate {
         self.outputs.push(output, |buffer| message.write_frame(buffer, output.partition));
         self.next_round_output_count += 1;
         self.response_count += usize::from(matches!(output.destination, Destination::Client(_)));
-    }
-
-    /// Holds `message` until the entry `index` is committed.
-    #[inline]
-    pub fn hold_late_output(
-        &mut self,
-        index: LogIndex,
-        destination: Destination,
-        partition: PartitionId,
-        message: &impl FrameBody,
-    ) {
-        self.late_outputs
-            .push((index, destination, partition), |buffer| message.write_frame(buffer, partition));
     }
 
     pub fn hold_trace(&mut self, trace: HeldTrace) {
@@ -119,14 +104,6 @@ impl OutputGate {
                 }
             },
         );
-        if !self.late_outputs.is_empty() {
-            self.late_outputs.drain_while(
-                |&(index, ..)| index <= quorum.index,
-                |(_, destination, partition), bytes| {
-                    context.outbox.send_frame(destination, Frame { partition, bytes })
-                },
-            );
-        }
         self.release_memory(MAX_BUSY_CAPACITY_BYTES);
         while let Some(held) = self.traces.pop_front_if(|held| quorum.has_reached(held.condition)) {
             context.turn.metrics.finish_trace(
@@ -184,7 +161,7 @@ impl OutputGate {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.outputs.is_empty() && self.late_outputs.is_empty()
+        self.outputs.is_empty()
     }
 
     #[inline]
@@ -195,10 +172,8 @@ impl OutputGate {
     /// Frees the buffers if they are empty and larger than `max_bytes`.
     #[inline]
     pub fn release_memory(&mut self, max_bytes: usize) {
-        if self.outputs.get_capacity_bytes() + self.late_outputs.get_capacity_bytes() > max_bytes
-            && self.is_empty()
-        {
-            (self.outputs, self.late_outputs) = Default::default();
+        if self.outputs.get_capacity_bytes() > max_bytes && self.is_empty() {
+            self.outputs = ByteQueue::default();
         }
     }
 
@@ -208,11 +183,9 @@ impl OutputGate {
             Destination::Client(client) => Some(client),
             Destination::Server(_) => None,
         };
-        let late = self.late_outputs.iterate().map(|((_, destination, _), _)| destination);
         self.outputs
             .iterate()
             .map(|(output, _)| output.destination)
-            .chain(late)
             .filter_map(get_client)
             .collect()
     }

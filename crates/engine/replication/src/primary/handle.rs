@@ -157,19 +157,6 @@ impl<'a> PrimaryHandle<'a> {
         self.primary.hold_output(destination, partition, message, delivery, &self.copy.log);
     }
 
-    /// Like [`Self::hold_output`], for a `message` that depends only on the log up to `index`. That entry
-    /// is of this epoch and uncommitted, and another output has requested its round.
-    #[inline]
-    pub fn hold_late_output(
-        &mut self,
-        index: LogIndex,
-        destination: Destination,
-        partition: PartitionId,
-        message: &impl FrameBody,
-    ) {
-        self.primary.gate.hold_late_output(index, destination, partition, message);
-    }
-
     /// Ends `trace` when the output that was held last leaves.
     pub fn hold_trace(&mut self, trace: Trace, kind: TransactionKind) {
         let condition = self.primary.get_output_condition(&self.copy.log);

@@ -115,8 +115,6 @@ impl Primary {
         copy.log.finish_entry();
         self.submit_entries(copy, context);
         copy.undo_uncommitted(context);
-        context.turn.record_succession();
-        context.turn.cuts.update(|barrier| barrier.set_configurations(partition, Vec::new()));
         let mut route = copy.create_route(None, context.get_view());
         for client in self.gate.into_clients() {
             let body = ResponseBody::PrimaryChanged(route.clone());
@@ -705,9 +703,7 @@ impl Primary {
     /// Lets a follower send the outputs of the round that has just been sent, if that gains time.
     #[inline]
     fn finish_round(&mut self, copy: &LocalCopy, context: &mut Context<'_>) {
-        if (context.shared.attachments.is_enabled()
-            || !self.is_steady && self.is_awaiting_barrier())
-            && (is_mutated("forwarding-above-open-cut") || context.turn.try_expose_clock())
+        if context.shared.attachments.is_enabled() || !self.is_steady && self.is_awaiting_barrier()
         {
             self.gate.attach_outputs(&self.tracker, copy, context);
         }
@@ -883,8 +879,6 @@ impl Primary {
         context: &mut Context<'_>,
     ) {
         let configurations = copy.log.get_configurations().iter();
-        let known = configurations.clone().map(|&(_, configuration)| configuration).collect();
-        context.turn.cuts.update(|barrier| barrier.set_configurations(copy.get_partition(), known));
         let members = configurations.flat_map(|(_, configuration)| configuration.iterate_servers());
         let learner = self.membership.get_learner();
         for member in self.tracker.set_followers(members.chain(learner), sent_index, context) {

@@ -14,7 +14,7 @@ use stampede_protocol::commit::CommitClock;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::replication::{Acknowledgement, Append};
 use stampede_protocol::round::{AppendBatch, BatchAcknowledgement, BatchId, MAX_PART_COUNT, Part};
-use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::time::Timestamp;
 use stampede_transport::{Destination, Outbox};
 
 /// A batch takes no part that would make it larger, unless it is empty.
@@ -70,7 +70,6 @@ struct OpenBatch {
 #[derive(Default)]
 struct SentBatch {
     sequence: u64,
-    clock: CommitTimestamp,
     /// Each receiver, and the parts for which its answer still matters.
     pending_masks: ArrayVec<(ServerId, u64), 2>,
     parts: Vec<SentPart>,
@@ -113,15 +112,6 @@ impl BatchSender {
         if now >= self.expiry_time {
             self.forget_lost_batches(now);
         }
-    }
-
-    /// Returns the worker's clock when it sent the batch `id`, if that awaits an answer.
-    #[inline]
-    pub fn find_clock(&self, id: BatchId) -> Option<CommitTimestamp> {
-        self.slots
-            .get(id.slot as usize)
-            .filter(|batch| batch.sequence == id.sequence && batch.is_pending())
-            .map(|batch| batch.clock)
     }
 
     /// Appends the parts that `server` has accepted by `acknowledgement` to `accepted`, except those
@@ -238,7 +228,6 @@ impl BatchSender {
         let part_mask = u64::MAX >> (MAX_PART_COUNT - parts.len());
         let sent = &mut self.slots[slot as usize];
         sent.sequence = id.sequence;
-        sent.clock = self.clock.get_latest();
         sent.parts.clear();
         std::mem::swap(&mut sent.parts, parts);
         sent.pending_masks.clear();

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use stampede_base::Turn;
+use stampede_base::{TimestampSource, Turn};
 use stampede_mutation::is_mutated;
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::PartitionId;
@@ -48,13 +48,18 @@ impl ClockCeiling {
         false
     }
 
+    /// Returns the highest ceiling of the server's earlier processes.
+    pub fn get_replayed(&self) -> CommitTimestamp {
+        self.replayed
+    }
+
     /// Returns the time until the commit clock passes the replayed ceiling (R69). All results end within one
     /// [`CEILING_LEAD`], even if the wall clock is wrong.
     ///
     /// Only the estimate in a pre-vote may rest on a clock that no peer has confirmed (R70).
     pub(crate) fn compute_restart_delay(&mut self, turn: &Turn, is_pre_vote: bool) -> Duration {
         let mut clock = turn.commit_clock.get_latest();
-        if is_pre_vote {
+        if is_pre_vote || turn.timestamp_source != TimestampSource::WallClock {
             clock = clock.max(CommitTimestamp::from_unix_time(turn.unix_time));
         }
         if is_mutated("restart-before-the-ceiling") {

@@ -12,6 +12,7 @@
 mod health;
 mod images;
 mod ring;
+mod sequencer;
 mod space;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ use stampede_wal::{
 
 pub(crate) use self::health::{DiskStatus, HEALTH_CHECK_INTERVAL};
 pub(crate) use self::ring::DiskRing;
+pub(crate) use self::sequencer::spawn_sequencer_thread;
 pub(crate) use self::space::{StoredBytesCounter, monitor_disk_space, read_free_bytes};
 use self::zeroing::ZeroingPolicy;
 

@@ -96,6 +96,7 @@ impl WorkerIo {
             match message {
                 Message::Local(batch) => core.handle_local(batch),
                 Message::Synced(report) => core.handle_synced(report),
+                Message::SequencerRecordSaved => core.handle_sequencer_record_saved(),
                 Message::Connected(connection) => {
                     let (stream, remote) = *connection;
                     self.network.add_connection(core, stream, remote, self.now);
@@ -196,6 +197,10 @@ impl TurnIo for WorkerIo {
             }
         }
         self.disk.submit_batch(batch, &self.measure_pressure());
+    }
+
+    fn persist_sequencer_record(&mut self, record: Vec<u8>) {
+        self.state.sequencer_records.send(record).ok();
     }
 
     fn transmit_output(&mut self, output: Output<'_>) {

@@ -46,6 +46,7 @@ pub(crate) enum Message {
     /// The output of another worker.
     Local(LocalBatch),
     Synced(SyncReport),
+    SequencerRecordSaved,
     Connected(Box<(Stream, Remote)>),
     DialFailed(ServerId),
     /// A peer that advertises a host name has connected, and probably listens at this address.

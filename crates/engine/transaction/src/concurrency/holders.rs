@@ -19,8 +19,6 @@ pub(crate) enum Holder {
     /// An intent, with its vote.
     Intent(Slot, CommitTimestamp),
     Reservation(u64),
-    /// A commit with this timestamp, which hides its idempotency key until it may be reported (R39).
-    Report(CommitTimestamp),
 }
 
 /// The locks of one intent or reservation.
@@ -28,13 +26,6 @@ pub(crate) enum Holder {
 pub(crate) struct HeldLocks {
     claims: SmallVec<[(u32, LockId); 3]>,
     is_stalled: bool,
-}
-
-impl HeldLocks {
-    /// Removes and returns the lock that was taken last.
-    pub fn split_off_last(&mut self) -> Self {
-        Self { claims: self.claims.pop().into_iter().collect(), is_stalled: self.is_stalled }
-    }
 }
 
 /// One holder's use of one lock. The claims on a lock form two doubly linked lists, the newest first.
@@ -87,7 +78,6 @@ impl Holders {
         (claim.intent, claim.vote) = match holder {
             Holder::Intent(slot, vote) => (Some(slot), vote),
             Holder::Reservation(_) => (None, CommitTimestamp::ZERO),
-            Holder::Report(timestamp) => (None, timestamp),
         };
         claim.is_pushed = false;
         claim.rank = requester.rank;

@@ -13,15 +13,6 @@ use super::{Rank, Requester, Verdict};
 
 pub(super) type SortKey = SmallVec<[u8; 16]>;
 
-/// The additions that intents hold on some rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum PendingAdditions {
-    None,
-    /// A passive read may pass them (R20).
-    Equal,
-    Different,
-}
-
 /// A lock without users has no holders, waiters or pending additions, and so is ready for reuse.
 #[derive(Default)]
 #[repr(C, align(64))]
@@ -52,8 +43,6 @@ pub(super) struct Lock {
     pub first_guard_claim: Option<u32>,
     /// A release reads none of the fields from here on.
     pub addition: LatestAddition,
-    /// No new addition shares the row with one whose claim is below this (R39).
-    pub first_shared_number: ClaimNumber,
     /// The holder in [`Mode::Reserve`].
     pub reservation: Option<u64>,
     /// Indexed by mode.
@@ -128,21 +117,13 @@ impl Lock {
     pub fn can_admit_fields(&self, access: &Access, is_failure: bool) -> bool {
         let fields = access.get_escrow_fields();
         let get_delta = |claim: &FieldClaim| if is_failure { 0 } else { claim.term.delta };
-        let is_exclusive =
-            self.has_pending_additions() && self.oldest_claim_number < self.first_shared_number;
-        (!is_exclusive || is_failure || access.mode != Mode::Add)
-            && fields.iter().all(|claim| self.ledger.can_admit_claim(claim, get_delta(claim)))
+        fields.iter().all(|claim| self.ledger.can_admit_claim(claim, get_delta(claim)))
     }
 
+    /// Returns whether additions are pending, and a passive read may pass them (R20).
     #[inline]
-    pub fn classify_additions(&self) -> PendingAdditions {
-        match self.has_pending_additions() {
-            false => PendingAdditions::None,
-            true if self.addition.is_unchanged_since(self.oldest_claim_number) => {
-                PendingAdditions::Equal
-            }
-            true => PendingAdditions::Different,
-        }
+    pub fn has_equal_additions(&self) -> bool {
+        self.has_pending_additions() && self.addition.is_unchanged_since(self.oldest_claim_number)
     }
 
     /// Returns whether a passive read that arrived after the claim `number` may read the row (R20).

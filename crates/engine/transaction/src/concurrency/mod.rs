@@ -29,11 +29,9 @@ use stampede_protocol::time::CommitTimestamp;
 pub(crate) use self::client_clock::ClientClock;
 use self::holders::Holders;
 pub(crate) use self::holders::{HeldLocks, Holder};
-pub(crate) use self::lock::PendingAdditions;
 use self::lock_table::LockTable;
 pub(crate) use self::rank::{PeriodEstimator, Rank, compute_holder_order};
 pub(crate) use self::requester::{Requester, Verdict};
-use self::target::{Extent, GroupId};
 use self::wait_queue::WaiterClass;
 pub(crate) use self::wait_queue::WaiterId;
 use self::waiters::{Demand, Waiters};
@@ -162,22 +160,6 @@ impl LockManager {
         is_found
     }
 
-    /// Returns the lowest vote of the intents that may write the row `sort_key` of the group with `hash`.
-    #[inline]
-    #[allow(dead_code, reason = "the row history will call it")]
-    pub fn find_lowest_vote(
-        &self,
-        partition: PartitionId,
-        hash: GroupHash,
-        sort_key: &[u8],
-    ) -> Option<CommitTimestamp> {
-        let mut vote = None;
-        self.table.visit_extent(GroupId { partition, hash }, Extent::Row(sort_key), |id| {
-            vote = vote.or(self.table[id].get_lowest_vote());
-        });
-        vote
-    }
-
     /// Returns the lowest vote of the intents that may write a row of `accesses`.
     pub fn find_lowest_vote_among(
         &self,
@@ -189,22 +171,6 @@ impl LockManager {
             lowest = lowest.into_iter().chain(lock.get_lowest_vote()).min();
         });
         lowest
-    }
-
-    /// Returns which additions are pending on the rows of `accesses`. They are equal only on a single row.
-    pub fn classify_additions(
-        &self,
-        partition: PartitionId,
-        accesses: &[Access],
-    ) -> PendingAdditions {
-        let mut additions = PendingAdditions::None;
-        self.visit_locks(partition, accesses, |lock| {
-            additions = additions.max(lock.classify_additions())
-        });
-        match (additions, accesses) {
-            (PendingAdditions::None, _) | (_, [Access { range: None, .. }]) => additions,
-            _ => PendingAdditions::Different,
-        }
     }
 
     /// Has `job` run once no intent with a vote below `timestamp` may write a row of `accesses`. The waiter
@@ -263,27 +229,6 @@ impl LockManager {
                 Requester { partition, ..Requester::default() }.locate_access(access);
             self.table.visit_extent(group, extent, |id| visit(&self.table[id]));
         }
-    }
-
-    /// Adds the lock of the row of `access` to `held` for the commit at `timestamp`, unless it has a holder.
-    pub fn lock_free_row(
-        &mut self,
-        partition: PartitionId,
-        access: &Access,
-        timestamp: CommitTimestamp,
-        held: &mut HeldLocks,
-    ) {
-        let requester = &Requester { partition, ..Requester::default() };
-        if self.is_row_free(access, requester) {
-            self.acquire_lock(access, requester, Holder::Report(timestamp), held);
-        }
-    }
-
-    /// Makes new additions to the row `sort_key` of the group with `hash` wait for those that are pending now.
-    pub fn end_sharing(&mut self, partition: PartitionId, hash: GroupHash, sort_key: &[u8]) {
-        let id = self.table.add_user(GroupId { partition, hash }, Extent::Row(sort_key));
-        self.table[id].first_shared_number = self.holders.next_number;
-        self.table.remove_user(id);
     }
 
     /// Adds the locks of `execution` to `held`.
@@ -399,7 +344,7 @@ impl LockManager {
         let (group, extent) = requester.locate_access(get_single_read(execution)?);
         let id = self.table.add_user(group, extent);
         let lock = &self.table[id];
-        if lock.classify_additions() != PendingAdditions::Equal {
+        if !lock.has_equal_additions() {
             self.table.remove_user(id);
             return None;
         }

@@ -1,6 +1,6 @@
 //! The end of a transaction at its home: its writes, its outcome and its response (R11).
 
-use stampede_base::{Trace, Turn};
+use stampede_base::{TimestampSource, Trace, Turn};
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Execution, to_row_name};
 use stampede_partition::history::CommitStamp;
@@ -46,36 +46,38 @@ pub(super) fn check_deadline(context: &Context, deadline: Option<Timestamp>) -> 
 }
 
 /// Returns whether a request must wait, because its `min_timestamp` would move everyone's commit
-/// times ahead. Cuts then fetch the clocks of the other servers, so the wait is short if one has issued it.
+/// times ahead. Only a cluster without a sequencer adopts it.
 #[inline]
 pub fn must_await_timestamp(turn: &mut Turn, min_timestamp: CommitTimestamp) -> bool {
-    if min_timestamp <= turn.commit_clock.get_latest() {
+    if min_timestamp <= turn.commit_clock.get_latest()
+        || turn.timestamp_source != TimestampSource::WallClock
+    {
         return false;
     }
     let limit = turn
         .issue_timestamp()
         .max(CommitTimestamp::from_unix_time(turn.unix_time) + MAX_RESTRICTED_LEAD);
     // A higher one is refused.
-    let must_wait =
-        limit < min_timestamp && min_timestamp <= limit + MAX_CLIENT_LEAD + MAX_RESTRICTED_LEAD;
-    if must_wait {
-        turn.cuts.update(|barrier| barrier.record_demand(turn.now));
-    }
-    must_wait
+    limit < min_timestamp && min_timestamp <= limit + MAX_CLIENT_LEAD + MAX_RESTRICTED_LEAD
 }
 
-/// Orders a request after its client's `min_timestamp` (R29), unless that is far ahead. Then a cut
-/// fetches the clocks of the other servers, so that a retry succeeds if one of them has issued it.
+/// Orders a request after its client's `min_timestamp` (R29), unless that is far ahead.
 #[inline]
 pub(crate) fn adopt_min_timestamp(
     context: &mut Context,
     min_timestamp: CommitTimestamp,
 ) -> Result<(), Error> {
     let turn = &mut *context.messenger.turn;
-    if min_timestamp > turn.commit_clock.get_latest() {
+    // A fresh fetch exceeds whatever the client has seen (R74).
+    if min_timestamp > turn.commit_clock.get_latest()
+        && turn.timestamp_source == TimestampSource::WallClock
+    {
         let latest = turn.issue_timestamp();
-        check_min_timestamp(min_timestamp, latest, CommitTimestamp::from_unix_time(turn.unix_time))
-            .inspect_err(|_| turn.cuts.update(|barrier| barrier.request_cut(turn.now)))?;
+        check_min_timestamp(
+            min_timestamp,
+            latest,
+            CommitTimestamp::from_unix_time(turn.unix_time),
+        )?;
         if !is_mutated("request-ignores-client-timestamp") {
             turn.commit_clock.raise_to(min_timestamp);
         }

@@ -10,10 +10,8 @@ mod deferred;
 mod early;
 mod ordered_failure;
 mod oversized_rows;
-mod peer_clocks;
 mod plan;
 mod reads;
-mod report;
 mod result_budget;
 mod table;
 mod task;
@@ -25,7 +23,7 @@ mod window;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_base::Turn;
+use stampede_base::{FetchTicket, TimestampSource, Turn};
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::Execution;
 use stampede_protocol::Consistency;
@@ -35,7 +33,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::idempotency::is_key_read;
 use stampede_protocol::operation::is_key_settlement;
-use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{
     DeclineReason, DirectPrepare, Execute, Priority, QueriedId, Reserve, TransactionResponse,
 };
@@ -52,7 +50,6 @@ use self::early::EarlyMessages;
 use self::plan::{Plan, Runs};
 pub(crate) use self::reads::can_read_without_locks;
 use self::reads::{LockingRead, Reads};
-use self::report::PendingReport;
 pub(crate) use self::table::hash_attempt;
 use self::table::{Attempt, AttemptTable};
 use self::task::{Phase, Progress, Task};
@@ -60,10 +57,11 @@ use self::tokens::TokenTable;
 use self::votes::Votes;
 use crate::admission::{check_congestion, check_queue, check_reserves, create_overload_error};
 use crate::caller::Caller;
-use crate::concurrency::{LockManager, PendingAdditions, Requester};
+use crate::concurrency::{LockManager, Requester, Verdict};
 use crate::context::{Context, Policies};
 use crate::coverage_marks::Mark;
 use crate::evaluation::{Evaluation, evaluate_operations};
+use crate::fetching::{Handling, check_sequencer};
 use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
@@ -72,7 +70,6 @@ use crate::outcomes::{
     create_used_id_error, is_foreign_commit, respond_if_decided, respond_if_executed,
     respond_if_secret_is_wrong, respond_to_resend,
 };
-use crate::participant::{AnsweredRead, ReadShares, try_read_resolved_rows};
 use crate::retry::{ISOLATION_DELAY, TimeoutEstimator};
 use crate::{Departure, Messenger, PartitionService};
 
@@ -101,23 +98,15 @@ impl Coordinator {
 
     #[inline]
     pub fn has_jobs(&self) -> bool {
-        self.attempts.window.has_jobs()
-            || self.attempts.result_budget.has_jobs()
-            || self.reads.has_jobs()
-            || !self.attempts.peer_clocks.jobs.is_empty()
+        self.attempts.window.has_jobs() || self.attempts.result_budget.has_jobs()
     }
 
     /// Returns the job of the next deferred task that may start.
     pub fn poll_job(&mut self, policies: &Policies, now: Timestamp) -> Option<Job> {
-        (self.attempts.peer_clocks.jobs.pop_front())
-            .or_else(|| self.reads.poll_job())
-            .or_else(|| self.attempts.result_budget.poll_job())
+        self.attempts
+            .result_budget
+            .poll_job()
             .or_else(|| self.attempts.window.poll_job(policies, now))
-    }
-
-    #[inline]
-    pub fn follow_cuts(&mut self, turn: &Turn) {
-        self.reads.follow_cuts(turn);
     }
 
     pub fn list_tokens(&self) -> Vec<(PartitionId, HomeToken)> {
@@ -131,9 +120,10 @@ impl Coordinator {
         context: &mut Context,
         caller: Caller,
         execute: &Execute,
-    ) -> Result<(), Error> {
+        is_fetched: bool,
+    ) -> Result<Handling, Error> {
         let Some(attempt) = execute.attempt else {
-            return self.run_request(context, caller, execute, None);
+            return self.run_request(context, caller, execute, None, is_fetched);
         };
         // The home may yet issue such an id itself, and then must not have aborted it.
         if !attempt.is_direct() {
@@ -159,7 +149,8 @@ impl Coordinator {
                 && execute.id.is_none()
                 && self.tokens.has_current_token(home, attempt);
         let early = self.attempts.take_early_messages(home, attempt);
-        let result = self.run_request(context, caller, execute, was_open.then_some(attempt));
+        let result =
+            self.run_request(context, caller, execute, was_open.then_some(attempt), is_fetched);
         if let Some(early) = early {
             self.replay_early_messages(context, &early);
         }
@@ -177,7 +168,8 @@ impl Coordinator {
         caller: Caller,
         execute: &Execute,
         direct_attempt: Option<AttemptId>,
-    ) -> Result<(), Error> {
+        is_fetched: bool,
+    ) -> Result<Handling, Error> {
         let Execute { id, reservation, operations, .. } = *execute;
         if let Some(id) = id {
             check_id(context, id)?;
@@ -187,7 +179,7 @@ impl Coordinator {
                 || self.join_task(context, caller, id, operations)?
                 || execute.is_resend && respond_to_resend(context, caller, id)?
             {
-                return Ok(());
+                return Ok(Handling::Started);
             }
             check_generation(context, id)?;
             check_deadline(context, execute.deadline.filter(|_| !is_mutated("late-write-starts")))?;
@@ -224,81 +216,77 @@ impl Coordinator {
         }
         check_reserves(context, operations)?;
         if id.is_none() && !caller.client.principal.can_read_all() && is_key_read(operations) {
-            return crate::keys::read_key(context, caller, operations);
+            return crate::keys::read_key(context, caller, operations).map(|()| Handling::Started);
         }
-        if !runs.is_local(context.service.partition) {
-            if direct_attempt.is_none() {
-                runs.iterate_partitions()
-                    .for_each(|partition| context.messenger.view.prefetch_route(partition));
-            }
-            if self.try_start_read(context, caller, execute, &mut runs, true)? {
-                return Ok(());
-            }
-            return self.start_task(
-                context,
-                caller,
-                execute,
-                &mut runs,
-                Phase::Testing,
-                direct_attempt,
-            );
+        // A transaction with participants fetches beside its `Prepare`s. Any other waits first (R75, R77).
+        let is_first_step =
+            runs.is_local(context.service.partition) || can_read_without_locks(execute);
+        let is_fetched = is_fetched
+            || context
+                .service
+                .find_reservation_fetch(reservation)
+                .is_some_and(|ticket| context.is_fetched(ticket))
+            || is_first_step && is_mutated("local-transaction-without-fetch");
+        if is_first_step
+            && execute.consistency != Consistency::Stale
+            && context.needs_fetch(is_fetched)
+        {
+            return Ok(Handling::NeedsFetch);
         }
-        let is_started = match self.execute_at_once(context, caller, execute)? {
-            None => true,
-            Some(_) if execute.consistency == Consistency::Stale => {
-                can_read_without_locks(execute)
-                    && try_read_resolved_rows(
-                        context,
-                        caller,
-                        operations,
-                        &mut self.reads.local_results,
-                    )?
-            }
-            // A strict read that waits for other writes holds little back, because those take turns anyway.
-            Some(PendingAdditions::None) if execute.consistency == Consistency::Strict => false,
-            // A passive read needs no cuts (R20).
-            Some(PendingAdditions::Equal)
-                if execute.consistency == Consistency::Strict
-                    && context.now >= context.messenger.turn.cut_status.demand_end =>
-            {
-                false
-            }
-            Some(additions) => {
-                let needs_cuts = additions == PendingAdditions::Different;
-                self.try_start_read(context, caller, execute, &mut runs, needs_cuts)?
-            }
-        };
-        if is_started {
-            return Ok(());
-        }
-        self.start_task(context, caller, execute, &mut runs, Phase::Deciding, None)
+        let fetch = if is_fetched { Some(FetchTicket::default()) } else { None };
+        self.start_request(context, caller, execute, &mut runs, (direct_attempt, fetch))
+            .map(|()| Handling::Started)
     }
 
-    /// Starts `execute` as a read without locks, if it can be one. Returns whether it did.
+    /// Starts the valid `execute`, as `direct_attempt` if that suits it. It needs a fresh fetch unless it has `fetch`.
     #[inline]
-    fn try_start_read(
+    fn start_request(
         &mut self,
         context: &mut Context,
         caller: Caller,
         execute: &Execute,
         runs: &mut Runs,
-        needs_cuts: bool,
-    ) -> Result<bool, Error> {
-        if !can_read_without_locks(execute) {
-            return Ok(false);
+        (direct_attempt, fetch): (Option<AttemptId>, Option<FetchTicket>),
+    ) -> Result<(), Error> {
+        let is_local = runs.is_local(context.service.partition);
+        let mut is_stalled = false;
+        if is_local {
+            match self.execute_at_once(context, caller, execute)? {
+                Some(verdict) => is_stalled = verdict == Verdict::Stalled,
+                None => return Ok(()),
+            }
+        } else if direct_attempt.is_none() {
+            runs.iterate_partitions()
+                .for_each(|partition| context.messenger.view.prefetch_route(partition));
         }
-        self.reads.start_read(context, caller, execute, runs, needs_cuts)
+        if can_read_without_locks(execute) {
+            if is_local && execute.consistency == Consistency::Stale {
+                if self.reads.try_read_resolved_rows(context, caller, execute.operations)? {
+                    return Ok(());
+                }
+            // During an upgrade, some timestamps may still be above a fetch (R81).
+            } else if context.messenger.turn.timestamp_source == TimestampSource::Sequencer {
+                let read = self.reads.start_read(context, caller, execute, runs, is_stalled)?;
+                read.inspect(|read| self.start_locking_read(context, read));
+                return Ok(());
+            }
+        }
+        if is_stalled {
+            check_queue(context, true)?;
+        }
+        let (phase, direct_attempt) =
+            if is_local { (Phase::Deciding, None) } else { (Phase::Testing, direct_attempt) };
+        self.start_task(context, caller, execute, runs, phase, (direct_attempt, fetch))
     }
 
-    /// Handles the `answer` of `sender`, whose clock was `clock`, to a read without locks.
+    /// Handles the `answer` of `sender` to a read without locks.
     pub fn handle_read_answer(
         &mut self,
         context: &mut Context,
         sender: Address,
-        clock: CommitTimestamp,
         answer: &ReadMessage,
     ) {
-        if let Some(read) = self.reads.handle_answer(context, sender, clock, answer) {
+        if let Some(read) = self.reads.handle_answer(context, sender, answer) {
             self.start_locking_read(context, &read);
         }
     }
@@ -315,7 +303,7 @@ impl Coordinator {
                     } else {
                         Phase::Testing
                     };
-                    self.start_task(context, caller, &execute, &mut runs, phase, None)
+                    self.start_task(context, caller, &execute, &mut runs, phase, (None, None))
                 });
             if let Err(error) = result {
                 context.send_response(caller, ImmediateResponse::Refused(error));
@@ -359,7 +347,14 @@ impl Coordinator {
             age_ms,
             ..Execute::default()
         };
-        self.start_task(context, caller, &execute, &mut runs, Phase::Reserving(freshness), None)
+        self.start_task(
+            context,
+            caller,
+            &execute,
+            &mut runs,
+            Phase::Reserving(freshness),
+            (None, None),
+        )
     }
 
     pub fn handle_status_query(
@@ -375,12 +370,6 @@ impl Coordinator {
             return Ok(());
         }
         if let Some(slot) = self.attempts.find_task(id) {
-            if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
-                &mut self.attempts.slots[slot]
-            {
-                report.add_late_caller(caller, false);
-                return Ok(());
-            }
             context.record_mark(Mark::StatusQueryAbortedAttempt);
             self.attempts.advance_task(context, slot, |task, context| {
                 task.abort_transaction(context, create_cancelled_error(id))
@@ -435,24 +424,13 @@ impl Coordinator {
                         {
                             return Progress::Running;
                         }
-                        task.handle_message(
-                            context,
-                            &mut self.results,
-                            sender,
-                            index,
-                            message.timestamp,
-                            body,
-                        )
+                        task.handle_message(context, &mut self.results, sender, index, body)
                     },
                 );
             }
             Some((slot, Attempt::Decided(pending))) if matches!(body, CommitBody::Acknowledge) => {
                 let (is_complete, index) =
                     (pending.record_acknowledgement(sender.partition), pending.index);
-                if pending.report.is_some() {
-                    context.record_mark(Mark::ReportAwaitedAcknowledgement);
-                    self.attempts.advance_report(context, slot);
-                }
                 if is_complete {
                     context.service.complete_decision(index, context.now);
                     self.attempts.remove_attempt(context.locks, context.service, slot);
@@ -465,9 +443,6 @@ impl Coordinator {
                     && pending.index > context.primary.get_commit_index()
                     && pending.timer.get_age(context.now) < ISOLATION_DELAY =>
             {
-                return context.send_message(sender, ImmediateMessage::Running);
-            }
-            Some((_, Attempt::Decided(pending))) if pending.is_withheld(sender.partition) => {
                 return context.send_message(sender, ImmediateMessage::Running);
             }
             Some((_, Attempt::Decided(pending))) => pending
@@ -521,13 +496,9 @@ impl Coordinator {
         self.reads.prefetch_read(attempt);
     }
 
-    pub fn finish_answered_read(&mut self, context: &mut Context, read: AnsweredRead) {
-        self.reads.finish_answered_read(context, read);
-    }
-
-    pub fn run_job(&mut self, context: &mut Context, shares: &mut ReadShares, job: Job) {
+    pub fn run_job(&mut self, context: &mut Context, job: Job) {
         if matches!(job.kind, JobKind::ResumeRead) {
-            if let Some(read) = self.reads.run_job(context, shares, job) {
+            if let Some(read) = self.reads.run_job(context, job) {
                 self.start_locking_read(context, &read);
             }
             return;
@@ -543,11 +514,7 @@ impl Coordinator {
                 }
                 return self.abort_unstarted_attempt(context, early.attempt);
             }
-            Some(Attempt::Decided(_)) => self.attempts.advance_report(context, job.slot),
             Some(_) => {}
-        }
-        if matches!(job.kind, JobKind::ReportCommit) {
-            return;
         }
         let Self { attempts, results, .. } = self;
         if let Attempt::Decided(pending) = &mut attempts.slots[job.slot]
@@ -625,23 +592,11 @@ impl Coordinator {
         self.tokens.draw_token(context.service.partition, context.messenger.turn);
         let decode_decision = |(index, payload)| {
             let decision = Decision::decode(payload).expect("a primary logs valid decisions");
-            PendingDecision::new(index, decision, None, None, context.now)
+            PendingDecision::new(index, decision, context.now)
         };
         let decisions = context.primary.get_state().get_decisions().iterate();
         for mut pending in decisions.map(decode_decision).collect::<Vec<_>>() {
             context.record_mark(Mark::DecisionRecovered);
-            let Decision { timestamp, intents, report_condition, .. } = &pending.decision;
-            pending.report = report_condition
-                .as_ref()
-                .filter(|_| !is_mutated("recovered-decision-is-reported"))
-                .map(|condition| {
-                    let awaited = intents.iter().map(|&(partition, _)| (partition, None)).collect();
-                    PendingReport::new(context, condition, *timestamp, awaited)
-                });
-            if pending.report.is_some() && !is_mutated("recovered-decision-holds-no-output") {
-                let peer_clocks = &mut self.attempts.peer_clocks;
-                peer_clocks.hold_recovered_decision(&mut context.messenger, &pending.decision);
-            }
             pending.resend_commits(context, false);
             self.attempts.insert_recovered_decision(context.service.partition, pending);
         }
@@ -659,13 +614,8 @@ impl Coordinator {
         if !departure.is_provisional {
             self.tokens.remove_token(home);
         }
-        self.reads.abandon_work(messenger, home, departure);
+        self.reads.abandon_work(messenger, locks, home, departure);
         for slot in self.attempts.slots.list_slots(home) {
-            if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
-                &mut self.attempts.slots[slot]
-            {
-                report.redirect_callers(messenger, home, &departure.route);
-            }
             match &self.attempts.slots[slot] {
                 &Attempt::Early(EarlyMessages { attempt, .. }) => {
                     self.tokens.close_attempt(home, attempt, messenger.turn);
@@ -743,9 +693,7 @@ impl Coordinator {
         id: TransactionId,
         operations: &[u8],
     ) -> Result<bool, Error> {
-        if context.service.load.request_count == 0
-            && context.primary.get_state().get_decisions().is_empty()
-        {
+        if context.service.load.request_count == 0 {
             return Ok(false);
         }
         let Some(slot) = self.attempts.find_task(id) else { return Ok(false) };
@@ -759,11 +707,6 @@ impl Coordinator {
             return Err(create_used_id_error(id));
         }
         context.record_mark(Mark::ResendJoinedAttempt);
-        if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
-            &mut self.attempts.slots[slot]
-        {
-            report.add_late_caller(caller, true);
-        }
         if let Attempt::Running(task) = &mut self.attempts.slots[slot]
             && !task.callers.contains(&caller)
         {
@@ -775,15 +718,15 @@ impl Coordinator {
         Ok(true)
     }
 
-    /// Runs and concludes a transaction without participants. If it has to wait, returns the additions
-    /// that are pending on its rows.
+    /// Runs and concludes a transaction without participants. If it has to wait, returns whether
+    /// a stalled intent blocks it.
     #[inline]
     fn execute_at_once(
         &mut self,
         context: &mut Context,
         caller: Caller,
         execute: &Execute,
-    ) -> Result<Option<PendingAdditions>, Error> {
+    ) -> Result<Option<Verdict>, Error> {
         let Execute { id, confirmed_sequence, reservation, operations, deadline, .. } = *execute;
         let requester = Requester {
             partition: context.service.partition,
@@ -812,20 +755,10 @@ impl Coordinator {
                     pace_callers(context, &[caller], execution.get_examined_bytes());
                     Err(error)
                 }
-                Evaluation::Blocked { is_stalled } => {
-                    let accesses = if id.is_some() { &[] } else { execution.get_accesses() };
-                    let additions = context.locks.classify_additions(requester.partition, accesses);
-                    let takes_locks = additions == PendingAdditions::None
-                        && execute.consistency == Consistency::Strict;
-                    if takes_locks || !can_read_without_locks(execute) {
-                        check_queue(context, is_stalled)?;
-                    } else if is_stalled {
-                        // A read cannot pass a stalled intent passively.
-                        return Ok(Some(PendingAdditions::Different));
-                    }
-                    return Ok(Some(additions));
+                Evaluation::Blocked { is_stalled: true } => return Ok(Some(Verdict::Stalled)),
+                Evaluation::Blocked { .. } | Evaluation::Deferred => {
+                    return Ok(Some(Verdict::Blocked));
                 }
-                Evaluation::Deferred => return Ok(Some(PendingAdditions::None)),
             };
         context.sample_execution(&execution);
         conclude_transaction(
@@ -866,6 +799,17 @@ impl Coordinator {
         }
     }
 
+    /// Aborts the client's closed `attempt`, for whose intents the new one would wait (R10).
+    #[cold]
+    fn abort_replaced_attempt(&self, context: &mut Context, votes: &Votes, attempt: AttemptId) {
+        if self.attempts.find_attempt(context.service.partition, attempt).is_none() {
+            for voter in votes.get_voters() {
+                let address = context.messenger.locate_primary(voter.share.partition, attempt);
+                context.hold_message(address, GatedMessage::Aborted);
+            }
+        }
+    }
+
     fn start_task(
         &mut self,
         context: &mut Context,
@@ -873,8 +817,9 @@ impl Coordinator {
         execute: &Execute,
         runs: &mut Runs,
         mut phase: Phase,
-        direct_attempt: Option<AttemptId>,
+        (direct_attempt, fetch): (Option<AttemptId>, Option<FetchTicket>),
     ) -> Result<(), Error> {
+        check_sequencer(context.messenger.turn)?;
         let Execute { id, confirmed_sequence, reservation, operations, deadline, .. } = *execute;
         let Some(slot) = self.attempts.get_next_slot() else {
             return Err(create_overload_error(context, "too many transactions are in progress"));
@@ -931,17 +876,8 @@ impl Coordinator {
             }
             Some(attempt) => votes.attempt = attempt,
         }
-        // R10. The new attempt would wait for the intents of the closed one.
         let replaced_attempt = execute.attempt.filter(|&attempt| attempt != votes.attempt);
-        if let Some(attempt) = replaced_attempt
-            && (self.attempts.find_attempt(home, attempt).is_none()
-                || is_mutated("repeated-execute-aborts-decision"))
-        {
-            for voter in votes.get_voters() {
-                let address = context.messenger.locate_primary(voter.share.partition, attempt);
-                context.hold_message(address, GatedMessage::Aborted);
-            }
-        }
+        replaced_attempt.inspect(|&attempt| self.abort_replaced_attempt(context, &votes, attempt));
         let task = Task {
             slot,
             identity: Identity {
@@ -962,6 +898,8 @@ impl Coordinator {
             follows_foreign_attempt: replaced_attempt.is_some() || execute.is_resend,
             is_snapshot: execute.consistency != Consistency::Strict,
             timeout_count: 0,
+            fetch: fetch.unwrap_or_else(|| context.request_fetch()),
+            is_awaiting_fetch: false,
             waiter: None,
             trace: start_trace(context, plan.get_home_operations()),
             plan,

@@ -3,13 +3,11 @@
 use stampede_base::{HashIndex, KeyHash};
 use stampede_mutation::is_mutated;
 use stampede_protocol::commit::{AttemptId, CommitMessage};
-use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
-use stampede_protocol::time::CommitTimestamp;
+use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::transaction::Execute;
 
 use super::decision::PendingDecision;
 use super::early::EarlyMessages;
-use super::peer_clocks::PeerClocks;
 use super::plan::SpareBuffers;
 use super::result_budget::ResultBudget;
 use super::task::{Phase, Progress, Task};
@@ -18,7 +16,6 @@ use super::window::PrepareWindow;
 use crate::PartitionService;
 use crate::concurrency::LockManager;
 use crate::context::Context;
-use crate::job::{Job, JobKind};
 use crate::messenger::Address;
 use crate::slots::{Slot, Slots};
 
@@ -28,6 +25,7 @@ const MAX_EARLY_BYTES: usize = 16 << 20;
 /// The prefix of a slot that holds a decision.
 const DECISION_BYTES: usize = size_of::<u64>() + size_of::<PendingDecision>();
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost each commit a cache miss")]
 #[repr(u8)] // The tag comes first, so a prefix of the slot holds a whole decision.
 pub(super) enum Attempt {
     Early(EarlyMessages),
@@ -49,7 +47,7 @@ impl Attempt {
 #[derive(Default)]
 pub(crate) struct AttemptTable {
     pub(super) slots: Slots<Attempt>,
-    /// The tasks that have a transaction id and the decisions that are not reported yet, by that id.
+    /// The tasks that have a transaction id, by that id.
     running_ids: HashIndex<Slot>,
     /// The slots, by [`hash_attempt`].
     pub index: HashIndex<Slot>,
@@ -60,7 +58,6 @@ pub(crate) struct AttemptTable {
     pub(super) window: PrepareWindow,
     pub(super) result_budget: ResultBudget,
     pub(super) spare_buffers: SpareBuffers,
-    pub peer_clocks: PeerClocks,
 }
 
 impl AttemptTable {
@@ -141,63 +138,14 @@ impl AttemptTable {
     pub fn release_memory(&mut self) {
         self.running_ids.release_memory();
         self.index.release_memory();
-        self.peer_clocks.remove_obsolete_waiters(|timestamp, job| {
-            matches!(self.slots.get_item(job.partition, job.slot), Some(Attempt::Decided(pending))
-                if pending.decision.timestamp == timestamp && pending.report.is_some())
-        });
     }
 
-    /// Returns the slot of the task or the unreported decision with the transaction id `id`.
+    /// Returns the slot of the task with the transaction id `id`.
     #[inline]
     pub fn find_task(&self, id: TransactionId) -> Option<Slot> {
-        self.running_ids.find_value(KeyHash::from_key(id), |slot| match &self.slots[slot] {
-            Attempt::Early(_) => false,
-            Attempt::Running(task) => task.identity.id == Some(id),
-            Attempt::Decided(pending) => {
-                pending.report.as_ref().is_some_and(|report| report.id == id)
-            }
+        self.running_ids.find_value(KeyHash::from_key(id), |slot| {
+            matches!(&self.slots[slot], Attempt::Running(task) if task.identity.id == Some(id))
         })
-    }
-
-    /// Records that `server` issues only timestamps above `floor` (R39).
-    pub fn record_clock_floor(&mut self, server: ServerId, floor: CommitTimestamp) {
-        for job in self.peer_clocks.iterate_due_jobs(server, floor) {
-            self.slots.prefetch_slot(job.slot, DECISION_BYTES);
-        }
-        self.peer_clocks.wake_waiters(server, floor, |job| {
-            if self.slots.get_item(job.partition, job.slot).is_some()
-                && let Attempt::Decided(PendingDecision { decision, report: Some(report), .. }) =
-                    &mut self.slots[job.slot]
-                && decision.timestamp <= floor
-            {
-                report.awaited.retain(|(_, other)| *other != Some(server));
-                return report.can_reveal_key();
-            }
-            false
-        });
-    }
-
-    /// Sends those outputs of the decision in `slot` that wait for no clock any more.
-    #[inline]
-    pub(super) fn advance_report(&mut self, context: &mut Context, slot: Slot) {
-        if let Attempt::Decided(pending) = &mut self.slots[slot]
-            && let Some(id) = pending.advance_report(context)
-        {
-            self.running_ids.remove_value(KeyHash::from_key(id), slot);
-        }
-    }
-
-    #[inline]
-    fn register_report(&mut self, partition: PartitionId, slot: Slot) {
-        if let Attempt::Decided(PendingDecision { decision, report: Some(report), .. }) =
-            &self.slots[slot]
-        {
-            self.running_ids.insert_value(KeyHash::from_key(report.id), slot);
-            let job = Job { partition, slot, kind: JobKind::ReportCommit };
-            for server in report.awaited.iter().filter_map(|&(_, server)| server) {
-                self.peer_clocks.add_waiter(server, decision.timestamp, job);
-            }
-        }
     }
 
     #[inline(always)]
@@ -219,7 +167,6 @@ impl AttemptTable {
         let attempt = pending.decision.attempt;
         let slot = self.slots.insert_item(home, Attempt::Decided(pending));
         self.index.insert_value(hash_attempt(home, attempt), slot);
-        self.register_report(home, slot);
     }
 
     /// Keeps `message` for the `Execute` of its attempt, which has not started. Returns whether the kept
@@ -306,7 +253,6 @@ impl AttemptTable {
             Progress::Decided(pending) => {
                 self.unregister_task(context.locks, context.service, slot);
                 self.slots[slot] = Attempt::Decided(pending);
-                self.register_report(context.service.partition, slot);
             }
         }
     }
@@ -319,12 +265,6 @@ impl AttemptTable {
         slot: Slot,
     ) {
         self.unregister_task(locks, service, slot);
-        if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
-            &mut self.slots[slot]
-        {
-            locks.release_locks(&mut report.key_lock);
-            self.running_ids.remove_value(KeyHash::from_key(report.id), slot);
-        }
         self.index.remove_value(hash_attempt(service.partition, self.slots[slot].get_id()), slot);
         self.slots.remove_item(slot);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_base::{OverloadDetector, Trace};
+use stampede_base::{FetchTicket, OverloadDetector, Trace};
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::Execution;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
@@ -11,9 +11,9 @@ use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::result::{check_results_length, is_failure_result};
-use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{DeclineReason, Priority};
-use stampede_state::{BindingTable, Decision, ReportCondition};
+use stampede_state::{BindingTable, Decision};
 
 use super::bindings::bind_transaction;
 use super::conclusion::{
@@ -21,8 +21,7 @@ use super::conclusion::{
 };
 use super::decision::PendingDecision;
 use super::plan::Plan;
-use super::report::PendingReport;
-use super::voter::{Vote, Voter};
+use super::voter::Vote;
 use super::votes::Votes;
 use crate::admission::create_overload_error;
 use crate::caller::Caller;
@@ -30,10 +29,11 @@ use crate::concurrency::{Rank, Requester, WaiterId, compute_holder_order};
 use crate::context::Context;
 use crate::coverage_marks::Mark;
 use crate::evaluation::{Evaluation, evaluate_operations};
+use crate::fetching::create_sequencer_error;
 use crate::interactive::{Freshness, grant_reservation, send_reserved_rows};
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, ImmediateMessage};
-use crate::outcomes::{admit_reply, respond_if_decided};
+use crate::outcomes::admit_reply;
 use crate::retry::{ISOLATION_DELAY, MIN_VOTE_TIMEOUT};
 use crate::slots::Slot;
 
@@ -85,7 +85,6 @@ impl Phase {
 
 /// What has become of a task in one step.
 #[must_use]
-#[expect(clippy::large_enum_variant, reason = "a box would cost each commit a cache miss")]
 pub(super) enum Progress {
     Running,
     Ended,
@@ -117,6 +116,10 @@ pub(super) struct Task {
     pub is_snapshot: bool,
     /// The number of attempts that ended because a participant did not answer.
     pub timeout_count: u32,
+    /// The fetch that precedes its decision and its failure (R75, R76).
+    pub fetch: FetchTicket,
+    /// Whether its last step has ended in a wait for `fetch`.
+    pub is_awaiting_fetch: bool,
     /// The task's positions in the queues of the home's rows. A contended task keeps them while it
     /// collects votes, or younger transactions would lock those rows and then have to yield them.
     pub waiter: Option<WaiterId>,
@@ -212,6 +215,13 @@ impl Task {
 
     /// Evaluates the home's operations, and takes the step of the task's phase if they are ready.
     pub fn run_phase(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
+        self.is_awaiting_fetch = false;
+        if matches!(self.phase, Phase::Deciding | Phase::Reserving(Freshness::Current))
+            && !is_mutated("home-decides-before-its-fetch")
+            && self.await_fetch(context)
+        {
+            return Progress::Running;
+        }
         let partition = context.service.partition;
         let requester = self.create_requester(context);
         let mut execution = Execution::new(results);
@@ -238,28 +248,25 @@ impl Task {
                 return result.unwrap_or_else(|error| self.abort_transaction(context, error));
             }
             (Evaluation::Ready, Phase::Reserving(freshness)) => {
-                let (reservation, caller) = (self.identity.reservation, self.callers[0]);
-                if context.policies.lease_expiries.has_expiry_after(caller.client, self.start_time)
-                {
-                    drop(execution);
-                    // A live client sends the request again, and keeps its priority.
-                    let message = "another reservation of this connection expired unused";
-                    return self
-                        .abort_transaction(context, Error::new(ErrorCode::Conflict, message));
-                }
-                grant_reservation(context, &execution, &requester, reservation, caller);
-                send_reserved_rows(
-                    context,
-                    execution.results,
-                    freshness,
-                    &self.callers,
-                    &mut self.trace,
-                );
-                return Progress::Ended;
+                let mut trace = std::mem::take(&mut self.trace);
+                let grant = (&execution, &requester, freshness);
+                let result = self.grant_reservation(context, grant, &mut trace);
+                drop(execution);
+                self.trace = trace;
+                return result.unwrap_or_else(|error| self.abort_transaction(context, error));
             }
             (Evaluation::Ready, Phase::Testing) => {
                 drop(execution);
                 return self.send_prepares(context);
+            }
+            // A failure is a read. A restock that arrives later must not sort before an earlier write (R76).
+            (Evaluation::Failed(_), _)
+                if !context.is_fetched(self.fetch)
+                    && !is_mutated("home-fails-before-its-fetch") =>
+            {
+                drop(execution);
+                self.await_fetch(context);
+                return Progress::Running;
             }
             (Evaluation::Failed(error), _) => {
                 context.sample_execution(&execution);
@@ -279,15 +286,12 @@ impl Task {
             (Evaluation::Ready, Phase::Voting | Phase::Deferred) => false,
             (Evaluation::Blocked { is_stalled }, _) => is_stalled,
         };
-        // A passive read wounds nobody, so nobody may be waiting for its transaction.
-        let holds_nothing =
-            self.votes.get_voters().is_empty() && self.identity.reservation.is_none();
-        if self.waiter.is_none() && holds_nothing && !is_stalled {
-            self.waiter = context.locks.enqueue_passive_read(&execution, requester, job);
-            if self.waiter.is_some() {
-                self.is_blocked = true;
-                return Progress::Running;
-            }
+        if !is_stalled
+            && self.can_read_passively()
+            && let Some(waiter) = context.locks.enqueue_passive_read(&execution, requester, job)
+        {
+            (self.waiter, self.is_blocked) = (Some(waiter), true);
+            return Progress::Running;
         }
         let waiter =
             context.locks.enqueue_waiter(&mut self.waiter, &execution, requester, job, is_stalled);
@@ -313,6 +317,50 @@ impl Task {
         self.yield_intents(context)
     }
 
+    /// A passive read wounds nobody, so nobody may be waiting for its transaction.
+    fn can_read_passively(&self) -> bool {
+        self.waiter.is_none()
+            && self.votes.get_voters().is_empty()
+            && self.identity.reservation.is_none()
+    }
+
+    /// Reserves the rows of the ready `execution`, and sends them.
+    fn grant_reservation(
+        &self,
+        context: &mut Context,
+        (execution, requester, freshness): (&Execution, &Requester, Freshness),
+        trace: &mut Trace,
+    ) -> Result<Progress, Error> {
+        let (reservation, caller) = (self.identity.reservation, self.callers[0]);
+        if context.policies.lease_expiries.has_expiry_after(caller.client, self.start_time) {
+            // A live client sends the request again, and keeps its priority.
+            return Err(Error::new(
+                ErrorCode::Conflict,
+                "another reservation of this connection expired unused",
+            ));
+        }
+        grant_reservation(context, execution, requester, reservation, (caller, self.fetch));
+        send_reserved_rows(context, execution.results, freshness, &self.callers, trace);
+        Ok(Progress::Ended)
+    }
+
+    /// Has the task resumed after its fetch, unless that has ended and the tick has room for a commit (R74). Returns
+    /// whether it waits.
+    #[inline]
+    fn await_fetch(&mut self, context: &mut Context) -> bool {
+        if context.is_fetched(self.fetch) {
+            if context.messenger.turn.can_issue_timestamp() {
+                return false;
+            }
+            context.record_mark(Mark::TickExhausted);
+            self.fetch = context.request_fetch();
+        }
+        let (partition, slot) = (context.service.partition, self.slot);
+        context.resume_after(self.fetch, Job { partition, slot, kind: JobKind::ResumeAttempt });
+        self.is_awaiting_fetch = true;
+        true
+    }
+
     /// Handles a message about the current attempt from the participant `sender`, whose voter is `index`.
     #[inline]
     pub fn handle_message(
@@ -321,7 +369,6 @@ impl Task {
         results: &mut Vec<u8>,
         sender: Address,
         index: usize,
-        timestamp: CommitTimestamp,
         body: &CommitBody,
     ) -> Progress {
         if matches!(body, CommitBody::Queued { is_stalled: true }) {
@@ -331,22 +378,15 @@ impl Task {
         }
         let voter = &self.votes.get_voters()[index];
         match *body {
-            CommitBody::Prepared {
-                intent_index,
-                digest,
-                has_feed_write,
-                results: vote_results,
-            } if voter.is_awaited()
-                && (intent_index > voter.revoked_index || is_mutated("revoked-vote-counts")) =>
+            CommitBody::Prepared { intent_index, digest, results: vote_results }
+                if voter.is_awaited()
+                    && (intent_index > voter.revoked_index
+                        || is_mutated("revoked-vote-counts")) =>
             {
                 if digest != sender.attempt.compute_digest(self.plan.get_operations(&voter.share)) {
                     return self.abort_transaction(context, create_mismatch_error(sender));
                 }
-                self.record_vote(context, sender, index, intent_index, vote_results)
-                    .has_feed_write = has_feed_write;
-                if has_feed_write {
-                    self.votes.lowest_feed_vote = self.votes.lowest_feed_vote.min(timestamp);
-                }
+                self.record_vote(context, sender, index, intent_index, vote_results);
                 if is_failure_result(vote_results) {
                     self.record_failed_vote(index);
                 }
@@ -423,7 +463,8 @@ impl Task {
     /// Enforces the deadline, and frees the intents of an attempt that cannot proceed.
     pub fn check_timeouts(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
         self.is_blocked |= self.votes.has_suspects()
-            || context.now - self.start_time >= BLOCKED_AGE && self.is_waiting();
+            || context.now - self.start_time >= BLOCKED_AGE && self.is_waiting()
+            || context.messenger.turn.fetches.measure_wait(context.now) >= 5 * BLOCKED_AGE;
         let is_stalled = self.waiter.is_some_and(|waiter| context.locks.refresh_waiter(waiter));
         if self.deadline <= context.now {
             context.record_mark(Mark::TaskTimedOut);
@@ -503,7 +544,7 @@ impl Task {
         index: usize,
         intent_index: LogIndex,
         vote_results: &[u8],
-    ) -> &mut Voter {
+    ) {
         let was_queued = self.votes.get_voters()[index].vote == Vote::Queued;
         let voter = self.votes.record_prepared(index, intent_index, vote_results);
         voter.server = sender.server;
@@ -512,7 +553,6 @@ impl Task {
         if !was_queued {
             context.policies.period.record_vote_latency(latency_us);
         }
-        voter
     }
 
     /// Takes the next step once no vote is outstanding.
@@ -555,26 +595,9 @@ impl Task {
             bindings = bind_transaction(context, self.plan.get_request(), execution)?;
         }
         admit_reply(context, self.identity.id, execution, self.deadline)?;
-        let (mut awaited, has_local_write) =
-            self.list_awaited_clocks(context.messenger.turn.member.server);
-        if has_local_write || !awaited.is_empty() {
-            // Who is answered depends on the commit timestamp, so the conclusion must not issue another.
-            if !std::mem::replace(&mut execution.is_bound, true) {
-                context.issue_timestamp();
-            }
-            let timestamp = context.messenger.turn.commit_clock.get_latest();
-            self.await_distant_voters(timestamp, &mut awaited);
-        }
-        let (callers, waiting_callers) =
-            self.callers.split_at(if awaited.is_empty() { self.callers.len() } else { 0 });
-        if !conclude_transaction(context, &self.identity, callers, Ok(execution))
+        if !conclude_transaction(context, &self.identity, &self.callers, Ok(execution))
             && (!self.votes.attempt.is_direct() || !is_mutated("direct-attempt-ignores-outcome"))
         {
-            for (&caller, id) in
-                waiting_callers.iter().filter_map(|caller| Some((caller, self.identity.id?)))
-            {
-                respond_if_decided(context, caller, id, true);
-            }
             self.votes.send_aborts(&mut context.messenger, context.service);
             return Ok(Progress::Ended);
         }
@@ -582,27 +605,8 @@ impl Task {
         context.statistics.counters.multi_partition_count += u64::from(has_participants);
         // The conclusion has issued the commit timestamp last.
         let timestamp = context.messenger.turn.commit_clock.get_latest();
-        if has_local_write {
-            context.messenger.turn.cuts.raise_clock_floor(timestamp);
-        }
-        if !awaited.is_empty() {
-            context.messenger.turn.hidden_timestamp.get_or_insert(timestamp);
-        }
-        let report_condition = (self.identity.id.filter(|_| !awaited.is_empty()))
-            .map(|id| ReportCondition { id, key: self.locate_key(context) });
-        let report = report_condition.as_ref().map(|condition| {
-            pace_callers(
-                context,
-                waiting_callers,
-                execution.results.len() + execution.get_examined_bytes(),
-            );
-            let mut report = PendingReport::new(context, condition, timestamp, awaited);
-            report.set_response(waiting_callers, execution.results);
-            report
-        });
-        let withheld = report.as_ref().and_then(|report| report.key_participant);
         let (attempt, intents) = (self.votes.attempt, self.votes.list_intents());
-        let decision = Decision { attempt, timestamp, intents, report_condition, bindings };
+        let decision = Decision { attempt, timestamp, intents, bindings };
         let index = context.primary.get_next_index();
         if !decision.intents.is_empty() {
             context.primary.open_entry().write_decision(&decision);
@@ -613,12 +617,11 @@ impl Task {
         if self.is_snapshot {
             context.close_through(timestamp);
         }
-        self.votes.send_commits(context, &decision, withheld);
+        self.votes.send_commits(context, &decision);
         if decision.intents.is_empty() {
             return Ok(Progress::Ended);
         }
-        let decider = Some(context.messenger.turn.member.incarnation);
-        Ok(Progress::Decided(PendingDecision::new(index, decision, decider, report, context.now)))
+        Ok(Progress::Decided(PendingDecision::new(index, decision, context.now)))
     }
 
     /// Interleaves the participants' results with the home's `results`, in the client's order.
@@ -740,7 +743,7 @@ impl Task {
 
     /// Returns whether the attempt waits for another transaction.
     fn is_waiting(&self) -> bool {
-        self.phase != Phase::Voting || self.votes.has_vote(Vote::Queued)
+        self.phase != Phase::Voting && !self.is_awaiting_fetch || self.votes.has_vote(Vote::Queued)
     }
 
     /// Returns whether the task waits at its home with the votes of participants.
@@ -749,6 +752,9 @@ impl Task {
     }
 
     fn create_deadline_error(&self, context: &Context, is_stalled: bool) -> Error {
+        if self.is_awaiting_fetch {
+            return create_sequencer_error(context.messenger.turn);
+        }
         let awaited = self.votes.get_voters().iter().find(|voter| voter.vote == Vote::Awaited);
         let (code, cause) = match awaited.map(|voter| voter.share.partition) {
             Some(partition)

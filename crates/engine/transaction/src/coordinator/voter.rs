@@ -34,8 +34,6 @@ pub(super) struct Voter {
     pub is_suspect: bool,
     /// The participant has answered this `Prepare` with `Replicating`.
     pub is_replicating: bool,
-    /// Its intent writes a row in the table of a feed (R39).
-    pub has_feed_write: bool,
     /// How long the participant had left earlier `Prepare`s unanswered when they were repeated.
     pub silence_ms: u16,
     /// The size of the results that the participant has announced as oversized, or 0.
@@ -62,7 +60,6 @@ impl Voter {
             vote: Vote::Unsent,
             is_suspect: false,
             is_replicating: false,
-            has_feed_write: false,
             silence_ms: 0,
             announced_bytes: 0,
             server: None,

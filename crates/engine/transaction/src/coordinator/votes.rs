@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_mutation::is_mutated;
 use stampede_protocol::commit::{AttemptId, DecidedIntent, Prepare};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
-use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::time::Timestamp;
 use stampede_state::{Decision, IntentList};
 use stampede_store::prefetch::prefetch;
 
@@ -37,8 +36,6 @@ pub(super) struct Votes {
     /// What each `Prepare` repeats.
     pub order: u64,
     pub reservation: Option<u64>,
-    /// The lowest vote of an intent that writes a row of a feed (R39).
-    pub lowest_feed_vote: CommitTimestamp,
     /// Only a cluster with a feed needs it.
     pub transaction_id: Option<TransactionId>,
     /// Sorted by partition.
@@ -64,7 +61,6 @@ impl Votes {
             attempt,
             order,
             reservation,
-            lowest_feed_vote: CommitTimestamp::MAX,
             transaction_id: None,
             voters,
             counts: [0; _],
@@ -296,29 +292,21 @@ impl Votes {
         intents
     }
 
-    /// Sends the decision to commit, which is logged, to all participants except `withheld`.
+    /// Sends the decision to commit, which is logged, to all participants.
     #[inline]
     pub fn send_commits(
         &self,
         context: &mut Context,
         &Decision { timestamp, ref bindings, .. }: &Decision,
-        withheld: Option<PartitionId>,
     ) {
-        for voter in self.voters.iter().filter(|voter| Some(voter.share.partition) != withheld) {
+        for voter in &self.voters {
             let address = voter.get_address(self.attempt);
             if voter.share.has_writes {
-                let decider = Some(context.messenger.turn.member.incarnation);
                 let intent = DecidedIntent {
                     index: voter.intent_index,
-                    decider,
                     bindings: bindings.get_bindings(voter.share.partition),
                 };
                 context.hold_message(address, GatedMessage::Commit(intent, timestamp));
-            } else if !is_mutated("release-above-open-cut")
-                && !context.messenger.turn.try_expose_clock()
-            {
-                // The next writer of the rows would reveal this commit before the open cut is sealed (R30).
-                context.hold_message(address, GatedMessage::Aborted);
             } else {
                 // Locks that only read have done their work at the serialization point. The message carries
                 // the clock, so the next writer of their rows sorts after `timestamp` (R25).
@@ -342,7 +330,6 @@ impl Votes {
             *voter = Voter { is_suspect: voter.is_suspect, ..Voter::new(voter.share.clone()) };
         }
         self.attempt = attempt;
-        self.lowest_feed_vote = CommitTimestamp::MAX;
         self.counts = [0; _];
         self.counts[Vote::Unsent as usize] = self.voters.len() as u16;
         self.result_bytes = 0;

@@ -35,7 +35,7 @@ pub(crate) fn grant_reservation(
     execution: &Execution,
     requester: &Requester,
     reservation: Option<u64>,
-    caller: Caller,
+    (caller, fetch): (Caller, stampede_base::FetchTicket),
 ) {
     context.statistics.counters.reservation_count += 1;
     // Two copies of the request may have been in the queue.
@@ -51,7 +51,11 @@ pub(crate) fn grant_reservation(
                 &context.primary,
                 context.now,
             );
-            state.reservations.insert_reservation(&mut context.service.load, reservation, granted);
+            state.reservations.insert_reservation(
+                &mut context.service.load,
+                reservation,
+                granted.with_fetch(fetch),
+            );
         });
     }
 }

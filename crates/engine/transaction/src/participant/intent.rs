@@ -11,7 +11,6 @@ use stampede_protocol::time::CommitTimestamp;
 use stampede_state::{AccessKind, AccessRecord, Intent, IntentBody, IntentHeader};
 use stampede_store::GroupHash;
 
-use super::feed_lock::{compute_report_limit, create_holder_access};
 use super::staged_writes::StagedWrites;
 use crate::admission::find_reached_limit;
 use crate::changes::{watch_expiring_rows, write_changes, write_intent_changes};
@@ -48,8 +47,6 @@ pub(crate) struct InstalledIntent {
     pub work_bytes: u32,
     unanswered_count: u32,
     is_wounded: bool,
-    /// Whether the last lock of `held` is the [feed lock](super::feed_lock).
-    has_feed_lock: bool,
     /// The timestamp and the bindings of its `Commit`, if that waits for a turn with budget.
     pub deferred_commit: Option<Box<(CommitTimestamp, Vec<u8>)>>,
     /// Whether its body is [`IntentBody::Operations`].
@@ -79,7 +76,6 @@ impl InstalledIntent {
             work_bytes: if execution.is_large() { execution.get_work_bytes() as u32 } else { 0 },
             unanswered_count: 0,
             is_wounded: false,
-            has_feed_lock: false,
             deferred_commit: None,
             staged_writes: None,
             has_operations,
@@ -111,13 +107,7 @@ impl InstalledIntent {
         context.charge_execution(&execution);
         let has_operations = matches!(body, IntentBody::Operations(_));
         let logged = LoggedIntent { index, has_operations };
-        let mut intent = Self::new(context, &execution, requester, slot, logged, header.vote);
-        if let Some(access) = create_holder_access(context, &execution, header.vote) {
-            let holder = Holder::Intent(slot, header.vote);
-            context.locks.acquire_lock(&access, requester, holder, &mut intent.held);
-            intent.has_feed_lock = true;
-        }
-        intent
+        Self::new(context, &execution, requester, slot, logged, header.vote)
     }
 
     /// Logs and applies the writes, and releases the locks.
@@ -194,12 +184,10 @@ impl InstalledIntent {
         context.locks.set_stalled(&mut self.held, false);
     }
 
-    /// Tells the home if an older transaction waits for the intent, or if it holds the feed lock.
+    /// Tells the home if an older transaction waits for the intent.
     pub fn send_wound(&mut self, context: &mut Context, header: &IntentHeader) {
         let age = self.timer.get_age(context.now);
-        if !self.is_wounded
-            && (self.has_feed_lock || context.locks.has_older_waiter(&self.held, age))
-        {
+        if !self.is_wounded && context.locks.has_older_waiter(&self.held, age) {
             self.is_wounded = true;
             let home = context.messenger.locate_primary(header.home, header.attempt);
             context.send_message(home, ImmediateMessage::Wound(self.index));
@@ -208,12 +196,6 @@ impl InstalledIntent {
 
     /// Asks the home about an old intent (R10).
     pub fn check_timeout(&mut self, context: &mut Context, header: &IntentHeader) {
-        if self.has_feed_lock
-            && context.messenger.turn.commit_clock.get_latest() >= compute_report_limit(header.vote)
-        {
-            self.has_feed_lock = false;
-            context.locks.release_locks(&mut self.held.split_off_last());
-        }
         let retry_interval = context.policies.timeouts.get_retry_interval();
         if self.deferred_commit.is_none() && self.timer.poll_due(context.now, retry_interval) {
             let needs_resend = self.timer.needs_resend(context, header.home);

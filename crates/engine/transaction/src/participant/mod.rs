@@ -1,7 +1,6 @@
 //! The participant's role in two-phase commit: log an intent, vote, and resolve it as the home says.
 
 mod direct;
-mod feed_lock;
 mod intent;
 mod push;
 mod reads;
@@ -10,12 +9,13 @@ mod table;
 
 use std::time::Duration;
 
+use stampede_base::FetchTicket;
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::{Execution, to_row_name};
 use stampede_partition::history::CommitStamp;
 use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::{DecidedIntent, Prepare, ReadMessage};
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{iterate_operations, validate_operations};
 use stampede_protocol::result::write_failure_result;
@@ -25,10 +25,10 @@ use stampede_state::{AccessRecord, Intent, IntentBody, IntentHeader, PartitionSt
 use stampede_store::Key;
 
 pub(crate) use self::direct::validate_prepare;
-pub(crate) use self::feed_lock::{compute_report_limit, test_feed_lock};
 use self::intent::{InstalledIntent, log_intent};
 pub use self::reads::FollowerCopy;
-pub(crate) use self::reads::{AnsweredRead, ReadShares, try_read_resolved_rows};
+use self::reads::ReadShares;
+pub(crate) use self::reads::{Obstacle, list_accesses, read_rows};
 pub(crate) use self::staged_writes::StagedWrites;
 pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
@@ -41,6 +41,7 @@ use crate::concurrency::{LockManager, Rank, Requester, WaiterId};
 use crate::context::Context;
 use crate::coverage_marks::Mark;
 use crate::evaluation::{Evaluation, evaluate_operations};
+use crate::fetching::check_sequencer;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage};
 use crate::retry::{MIN_RETRY_INTERVAL, TimeoutEstimator};
@@ -58,7 +59,11 @@ const MAX_DIRECT_ENTRY_COUNT: usize = 8192;
 enum Preparation {
     Installed(InstalledIntent),
     Rejected,
-    Queued { is_stalled: bool },
+    Queued {
+        is_stalled: bool,
+    },
+    /// A condition is false, and is tested again after a fresh fetch (R76).
+    AwaitingFetch,
 }
 
 /// The intents and the queued `Prepare`s of all primaries of one worker.
@@ -136,10 +141,9 @@ impl Participant {
         &mut self,
         context: &mut Context,
         home: Address,
-        DecidedIntent { index: intent_index, decider, bindings }: DecidedIntent,
+        DecidedIntent { index: intent_index, bindings }: DecidedIntent,
         timestamp: CommitTimestamp,
     ) {
-        self.reads.deciders.record_commit(decider, context.issue_timestamp());
         if let Some(slot) = self.entries.find_slot(context.service.partition, home)
             && let Stage::Installed(intent) = &self.entries.slots[slot].stage
             && (intent.index == intent_index
@@ -262,7 +266,7 @@ impl Participant {
         service: &mut PartitionService,
         keeps_intents: bool,
     ) {
-        self.reads.abandon_work(locks, service, |service, home| {
+        self.reads.abandon_work(locks, service.partition, |home| {
             messenger.send_message(service, home, ImmediateMessage::Read(ReadMessage::Outdated));
         });
         for slot in self.entries.slots.list_slots(service.partition) {
@@ -342,14 +346,14 @@ impl Participant {
         }
         check_restored(context)?;
         check_congestion(context)?;
-        let vote = context.issue_timestamp();
+        let vote = context.messenger.turn.issue_vote();
         let mut header = IntentHeader {
             home: home.partition,
             attempt: home.attempt,
             order: prepare.order,
             vote,
         };
-        let (slot, mut waiter) = (self.entries.slots.get_next_slot(), None);
+        let (slot, mut waiter, mut fetch) = (self.entries.slots.get_next_slot(), None, None);
         let stage = match evaluate_prepare(
             context,
             &mut self.results,
@@ -357,14 +361,17 @@ impl Participant {
             &mut header,
             prepare,
             slot,
-            &mut waiter,
+            (&mut waiter, &mut fetch),
         ) {
             Preparation::Installed(intent) => Stage::Installed(intent),
             Preparation::Rejected => return Ok(()),
-            Preparation::Queued { is_stalled } => {
+            preparation => {
+                let is_stalled = matches!(preparation, Preparation::Queued { is_stalled: true });
                 check_queue(context, is_stalled)
                     .inspect_err(|_| context.locks.remove_waiter(&mut waiter))?;
-                context.send_message(home, ImmediateMessage::Queued { is_stalled });
+                if !matches!(preparation, Preparation::AwaitingFetch) {
+                    context.send_message(home, ImmediateMessage::Queued { is_stalled });
+                }
                 Stage::Queued(QueuedPrepare {
                     home_server: home.server,
                     transaction_id: prepare.transaction_id,
@@ -373,6 +380,7 @@ impl Participant {
                     operations: prepare.operations.into(),
                     notice_deadline: context.now + MIN_RETRY_INTERVAL,
                     waiter,
+                    fetch,
                 })
             }
         };
@@ -385,8 +393,14 @@ impl Participant {
             return;
         };
         let home = queued.get_home(header);
-        let QueuedPrepare { reservation, max_result_bytes, ref operations, ref mut waiter, .. } =
-            *queued;
+        let QueuedPrepare {
+            reservation,
+            max_result_bytes,
+            ref operations,
+            ref mut waiter,
+            ref mut fetch,
+            ..
+        } = *queued;
         let prepare = Prepare {
             order: header.order,
             reservation,
@@ -396,13 +410,21 @@ impl Participant {
             needs_validation: false,
             operations,
         };
-        header.vote = context.issue_timestamp();
-        match evaluate_prepare(context, &mut self.results, home, header, &prepare, slot, waiter) {
+        header.vote = context.messenger.turn.issue_vote();
+        match evaluate_prepare(
+            context,
+            &mut self.results,
+            home,
+            header,
+            &prepare,
+            slot,
+            (waiter, fetch),
+        ) {
             Preparation::Installed(intent) => {
                 self.entries.install_intent(context.service, slot, intent)
             }
             Preparation::Rejected => self.entries.remove_entry(context.service, slot),
-            Preparation::Queued { .. } => {}
+            Preparation::Queued { .. } | Preparation::AwaitingFetch => {}
         }
     }
 
@@ -476,6 +498,28 @@ fn create_requester(
     }
 }
 
+/// Runs `job` after a fresh fetch if a later write could falsify `error`, unless `fetch` is one that has ended (R76).
+/// Returns whether it waits.
+#[cold]
+fn await_fetch_for_failure(
+    context: &mut Context,
+    error: &Error,
+    fetch: &mut Option<FetchTicket>,
+    job: Job,
+) -> bool {
+    if matches!(error.code, ErrorCode::Overloaded | ErrorCode::OutOfMemory)
+        || is_mutated("participant-fails-without-fetch")
+    {
+        return false;
+    }
+    let ticket = *fetch.get_or_insert_with(|| context.request_fetch());
+    // During an outage, the home's timeout ends the attempt.
+    if !context.is_fetched(ticket) && check_sequencer(context.messenger.turn).is_ok() {
+        context.resume_after(ticket, job);
+    }
+    !context.is_fetched(ticket)
+}
+
 /// Votes on the `Prepare` that has or will get `slot`, or else queues it as `waiter`.
 #[inline]
 fn evaluate_prepare(
@@ -485,7 +529,7 @@ fn evaluate_prepare(
     header: &mut IntentHeader,
     prepare: &Prepare,
     slot: Slot,
-    waiter: &mut Option<WaiterId>,
+    (waiter, fetch): (&mut Option<WaiterId>, &mut Option<FetchTicket>),
 ) -> Preparation {
     let requester = create_requester(context, header, prepare.reservation);
     let job = Job { partition: requester.partition, slot, kind: JobKind::ResumeIntent };
@@ -514,22 +558,12 @@ fn evaluate_prepare(
             if requester.reservation.is_some() {
                 execution.fix_versions();
             }
-            let has_feed_write = context.service.feeds.has_write(execution.get_accesses());
-            if has_feed_write {
-                // An expiry may have advanced the clock, which the home takes for the vote (R39).
-                header.vote = context.messenger.turn.commit_clock.get_latest();
-            }
             let logged = log_intent(context, *header, &execution, prepare);
             let intent_index = logged.index;
             let digest = home.attempt.compute_digest(prepare.operations);
             context.hold_message(
                 home,
-                GatedMessage::Prepared {
-                    intent_index,
-                    digest,
-                    has_feed_write,
-                    results: execution.results,
-                },
+                GatedMessage::Prepared { intent_index, digest, results: execution.results },
             );
             let mut intent =
                 InstalledIntent::new(context, &execution, &requester, slot, logged, header.vote);
@@ -543,6 +577,10 @@ fn evaluate_prepare(
                 intent.send_wound(context, header);
             }
             Preparation::Installed(intent)
+        }
+        Evaluation::Failed(ref error) if await_fetch_for_failure(context, error, fetch, job) => {
+            context.locks.remove_waiter(waiter);
+            return Preparation::AwaitingFetch;
         }
         Evaluation::Failed(error) => {
             let digest = home.attempt.compute_digest(prepare.operations);

@@ -22,6 +22,8 @@ pub(super) struct QueuedPrepare {
     /// When to tell the home again that it waits.
     pub notice_deadline: Timestamp,
     pub waiter: Option<WaiterId>,
+    /// The fetch that it has requested when a condition was false (R76).
+    pub fetch: Option<stampede_base::FetchTicket>,
 }
 
 impl QueuedPrepare {

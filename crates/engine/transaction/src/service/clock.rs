@@ -24,6 +24,8 @@ pub(crate) struct Expiry {
     pass_start_ms: u64,
     /// The positions of the sweep in the queues of the rows that block an `on_expire`.
     pub waiter: Option<WaiterId>,
+    /// The last fetch that a sweep of rows has waited for, and that of a sweep of keys.
+    pub fetches: [stampede_base::FetchTicket; 2],
 }
 
 impl Expiry {
@@ -37,6 +39,7 @@ impl Expiry {
             row_cursor: Vec::new(),
             pass_start_ms: 0,
             waiter: None,
+            fetches: Default::default(),
         }
     }
 

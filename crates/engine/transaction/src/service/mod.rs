@@ -39,7 +39,7 @@ use crate::standby::{PartialRequest, RoleChange, read_role};
 const COMPLETION_PERIOD: Duration = Duration::from_millis(60);
 
 /// The slow timers of a partition.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Timer {
     Reservations,
     Scheduler,
@@ -156,6 +156,11 @@ impl PartitionService {
         }
     }
 
+    /// Starts the clock of the rows' lifetimes at the election of `primary`, whose service starts later.
+    pub fn start_expiry_clock(primary: &mut PrimaryHandle, turn: &Turn) {
+        Expiry::new(primary, turn.lifetime_clock.get_time());
+    }
+
     /// Returns a lower bound of the age of a standby's cut. It holds even if commit times are ahead (R70).
     pub fn get_min_cut_age(&self, now: Timestamp) -> Duration {
         now - self.cut_applied_at
@@ -244,6 +249,16 @@ impl PartitionService {
         reservation.filter(|&id| {
             self.interactive.as_ref().is_some_and(|state| state.reservations.is_held(id))
         })
+    }
+
+    /// Returns the fetch that was fresh for `reservation`, if that is held in this partition.
+    #[inline]
+    pub(crate) fn find_reservation_fetch(
+        &self,
+        reservation: Option<u64>,
+    ) -> Option<stampede_base::FetchTicket> {
+        let id = reservation?;
+        self.interactive.as_ref()?.reservations.find_fetch(id)
     }
 
     #[inline]

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stampede_base::Turn;
+use stampede_base::{FetchTicket, Turn};
 use stampede_partition::execution::Execution;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::time::Timestamp;
@@ -84,6 +84,8 @@ pub(crate) struct Reservation {
     round_latency: Duration,
     sample_time: Timestamp,
     held: HeldLocks,
+    /// A fetch that began after the transaction, so its commit needs no other (R75).
+    fetch: FetchTicket,
     /// The size of the request, which counts toward the load of the partition.
     request_bytes: usize,
 }
@@ -109,8 +111,13 @@ impl Reservation {
             round_latency: Duration::ZERO,
             sample_time: now,
             held,
+            fetch: FetchTicket(u64::MAX),
             request_bytes,
         }
+    }
+
+    pub fn with_fetch(self, fetch: FetchTicket) -> Self {
+        Self { fetch, ..self }
     }
 }
 
@@ -125,6 +132,10 @@ impl Reservations {
 
     pub fn is_held(&self, reservation: u64) -> bool {
         self.0.contains_key(&reservation)
+    }
+
+    pub fn find_fetch(&self, reservation: u64) -> Option<FetchTicket> {
+        self.0.get(&reservation).map(|held| held.fetch)
     }
 
     /// Adds `reservation` under `id`, which is not held.

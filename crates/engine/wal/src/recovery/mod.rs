@@ -100,6 +100,11 @@ impl<F: FileSystem> Recovery<F> {
         self.cluster_record.as_deref()
     }
 
+    /// Returns the sequencer's file, and its record unless that is missing or damaged.
+    pub fn open_sequencer_file(&self) -> Result<(crate::SequencerFile, Option<Vec<u8>>), WalError> {
+        crate::SequencerFile::open(&self.file_system)
+    }
+
     /// Returns why the watermark could not be read. The loss of whole groups at the end of the log is then
     /// not detected, so the caller must report it.
     pub fn get_watermark_error(&self) -> Option<&WalError> {

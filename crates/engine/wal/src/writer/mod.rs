@@ -430,3 +430,10 @@ fn take_batches(
     });
     queue.drain(..fitting_batches.count()).collect()
 }
+
+impl<F: FileSystem> WalWriter<F> {
+    /// Returns the data directory, for the [`SequencerFile`](crate::SequencerFile). No maintenance may be in progress.
+    pub fn share_file_system(&self) -> Arc<F> {
+        Arc::clone(&self.directory.as_ref().expect("no maintenance is in progress").file_system)
+    }
+}

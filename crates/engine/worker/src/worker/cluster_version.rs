@@ -39,6 +39,7 @@ impl Environment {
             tracing::info!(%version, "cluster version activated");
         }
         self.view.cluster_version = version;
+        self.turn.timestamp_source = stampede_base::TimestampSource::from_version(version);
         // Each worker repeats the event, because only the batches of one sender arrive in order.
         if !is_mutated("version-not-sent-to-workers") {
             self.events.broadcast_event(|| LocalEvent::Agent(AgentEvent::ClusterVersion(version)));

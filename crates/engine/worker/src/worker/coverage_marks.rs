@@ -2,7 +2,6 @@
 
 stampede_base::define_marks! {
     BadFrame = "bad frame",
-    OutputAwaitedCut = "output awaited a cut",
     PartitionMovedBetweenWorkers = "partition moved between workers",
     RandomMoveBetweenWorkers = "random move between workers",
     RecoveryDeferred = "recovery deferred",

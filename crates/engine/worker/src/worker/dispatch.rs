@@ -110,7 +110,7 @@ impl Worker {
                     environment.peers.bypass_peer(server, environment.turn.now);
                 }
             }
-            LocalEvent::CutProgress => {}
+            LocalEvent::Sequencer(event) => environment.handle_sequencer_event(event),
             LocalEvent::Agent(event) => {
                 let (agent, mut context) = self.split_agent();
                 agent.handle_event(&mut context, event);
@@ -207,21 +207,7 @@ impl Worker {
             PeerMessage::RouteHint(id, route) => {
                 environment.view.publish_route(id, &route, environment.turn.now)
             }
-            PeerMessage::Cut(notice) => {
-                self.cuts.advance_barrier(Some((sender, notice)), environment)
-            }
-            PeerMessage::RelayedCut(creator, target, notice) => {
-                let Environment { turn, view, peers, outbox, .. } = environment;
-                if target == turn.member.server {
-                    peers.record_relayed_message(creator.server, turn.now, &turn.settings);
-                    self.cuts.advance_barrier(Some((creator, notice)), environment);
-                } else if view.routing.servers.contains_key(&target) && !peers.is_suspected(target)
-                {
-                    outbox.send_immediately(target, &message);
-                }
-            }
             PeerMessage::RaiseClock(floor) => {
-                environment.turn.cuts.raise_clock_floor(floor.timestamp);
                 let confirmation = PeerMessage::ClockRaised(floor);
                 environment.outbox.send(
                     Destination::Server(sender.server),
@@ -229,17 +215,8 @@ impl Worker {
                     &confirmation,
                 );
             }
-            PeerMessage::ClockRaised(floor) => {
-                if floor.worker_index == environment.turn.worker_index {
-                    self.engine.handle_clock_floor(sender.server, floor.timestamp);
-                } else if floor.worker_index < environment.view.info.worker_count {
-                    environment.outbox.forward_frame(
-                        floor.worker_index,
-                        Origin::Peer(sender),
-                        frame,
-                    );
-                }
-            }
+            PeerMessage::Sequencer(message) => environment
+                .call_sequencer(|node, clocks| node.handle_message(sender, message, clocks)),
             PeerMessage::Stopping => {
                 environment.peers.record_stopping(sender, environment.turn.now)
             }

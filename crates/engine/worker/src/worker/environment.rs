@@ -8,6 +8,7 @@ use stampede_transaction::Messenger;
 use stampede_transport::{ClusterView, FailureDetector, Outbox};
 
 use super::EventOutbox;
+use super::sequencer::SequencerLink;
 use crate::{Replica, WorkerOptions};
 
 /// The state of a worker that belongs to no partition.
@@ -21,6 +22,7 @@ pub struct Environment {
     /// Which servers are responsive.
     pub peers: FailureDetector,
     pub(crate) events: EventOutbox,
+    pub(crate) sequencer: SequencerLink,
     /// What the replicas share.
     pub(crate) replication: SharedResources,
     /// The total size of the frames that wait for an election or a handover.
@@ -38,7 +40,7 @@ impl Environment {
         view.cluster_version = settings.supported_versions.min;
         Self {
             turn: Turn {
-                cuts: options.cuts.clone(),
+                clock_gain_us: options.clock_gain_us.clone(),
                 output_share: MemoryShare::new(options.output_bytes.clone()),
                 ..Turn::new(member, *worker_index, settings.clone(), options.seed, now)
             },
@@ -48,6 +50,7 @@ impl Environment {
             events: EventOutbox::new(*worker_index, info.worker_count),
             replication: SharedResources::new(*worker_index, settings.durability, options.seed),
             parked_bytes: 0,
+            sequencer: SequencerLink::new(options.sequencer.clone()),
             version_frame: Vec::new(),
         }
     }

@@ -43,8 +43,8 @@ pub(crate) enum LocalEvent {
     Suspected(ServerId),
     /// The peer with this id is at this limit, or no longer at any.
     Limit(ServerId, Option<GrowthLimit>),
-    /// The server has sealed or certified a cut. It only starts a turn.
-    CutProgress,
+    /// For the receiver's link to the sequencer.
+    Sequencer(super::sequencer::SequencerEvent),
     /// For the receiver's agent.
     Agent(AgentEvent),
 }

@@ -43,8 +43,16 @@ impl Worker {
         };
         let arrival_time = self.environment.turn.now - queue_delay;
         let mut remainder = input;
+        let earlier_process = match origin {
+            Origin::Peer(sender) if self.environment.is_earlier_process(sender) => Some(sender),
+            _ => None,
+        };
         loop {
             match Frame::split(&mut remainder, limit) {
+                Ok(Some(frame))
+                    if earlier_process.is_some_and(|sender| {
+                        self.environment.is_frame_ignored(sender, &frame)
+                    }) => {}
                 Ok(Some(frame)) => self.receive_frame(origin, arrival_time, frame),
                 Ok(None) => break,
                 Err(error) => {
@@ -75,6 +83,7 @@ impl Worker {
     }
 
     pub(super) fn handle_inbox(&mut self) {
+        self.resume_fetched_work();
         if !self.ingress.inbox.is_empty() {
             let mut inbox = std::mem::take(&mut self.ingress.inbox);
             self.handle_in_windows(
@@ -154,7 +163,8 @@ impl Worker {
     #[inline]
     pub(super) fn admit_queued_requests(&mut self) {
         let work = WaitingWork {
-            output_count: self.partitions.get_in_flight_count(),
+            output_count: self.partitions.get_in_flight_count()
+                + self.environment.count_fetching_requests(),
             task_count: self.engine.get_active_task_count(),
         };
         self.admission.update_limit(work, &self.environment);

@@ -52,6 +52,12 @@ pub struct WorkerMetrics {
     pub discarded_bytes: u64,
     /// The monitored servers that are unresponsive.
     pub suspected_peer_count: u64,
+    /// The fetches that the worker has started.
+    pub fetch_count: u64,
+    /// How long its oldest fetch has been running.
+    pub fetch_wait: Duration,
+    /// Whether the server is an active member of the sequencer.
+    pub is_sequencer_member: bool,
     /// How often each rare event, such as an election, has occurred.
     pub events: BTreeMap<&'static str, u64>,
     /// The feeds of the primaries, by name.
@@ -108,6 +114,11 @@ impl Worker {
             unreported_count: (self.partitions.get(PartitionId::SYSTEM))
                 .and_then(|partition| partition.get_planner())
                 .map_or(0, |planner| planner.count_unreported_partitions()),
+            fetch_count: environment.turn.fetches.get_last_started().0,
+            fetch_wait: environment.turn.fetches.measure_wait(environment.turn.now),
+            is_sequencer_member: environment
+                .sequencer
+                .is_active_member(environment.turn.member.server),
             events: environment.turn.marks.get_counts().clone(),
             transactions: transaction::Counters {
                 shed_count: self.engine.statistics.counters.shed_count + self.admission.shed_count,

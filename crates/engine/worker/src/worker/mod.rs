@@ -9,7 +9,6 @@ mod cluster_record;
 mod cluster_version;
 mod compaction;
 mod coverage_marks;
-mod cuts;
 mod dispatch;
 mod environment;
 mod events;
@@ -26,6 +25,7 @@ mod planner_service;
 mod relay;
 mod restore;
 mod rounds;
+mod sequencer;
 mod service;
 mod status_scan;
 mod test_version;
@@ -36,7 +36,7 @@ mod window;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use stampede_base::{DiskBatch, SharedCuts, SyncReport};
+use stampede_base::{DiskBatch, SyncReport, TimestampSource};
 use stampede_mutation::is_mutated;
 use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
@@ -51,7 +51,6 @@ use self::agent::{Agent, AgentContext};
 use self::background::BackgroundWork;
 use self::capacity_limits::LimitNotifier;
 use self::cluster_record::ClusterRecordWriter;
-use self::cuts::CutDriver;
 pub use self::environment::Environment;
 pub use self::events::LocalBatch;
 pub(crate) use self::events::{EventOutbox, LocalEvent};
@@ -62,6 +61,7 @@ pub use self::metrics::WorkerMetrics;
 pub(crate) use self::partition::Partition;
 pub(crate) use self::partition_table::PartitionTable;
 use self::rounds::RoundDispatcher;
+pub use self::sequencer::SharedSequencer;
 pub use self::status_scan::StatusScan;
 pub use self::turn::{Output, TurnIo};
 use crate::{ClientHandle, Replica, Resources, Settings, transaction};
@@ -75,8 +75,8 @@ pub struct WorkerOptions {
     pub info: ServerInfo,
     /// A random number, the same for all workers of one process.
     pub incarnation: Incarnation,
-    /// The same for all workers of one process.
-    pub cuts: Arc<SharedCuts>,
+    /// The gain of the monotonic clock (R70). The same for all workers of one process, and initially 0.
+    pub clock_gain_us: Arc<AtomicU64>,
     /// The memory for the images that are being fetched. The same for all workers of one process, and initially 0.
     pub reserved_fetch_bytes: Arc<AtomicU64>,
     /// The server's [output](stampede_base::output_budget). The same for all workers of one process, and initially 0.
@@ -87,6 +87,10 @@ pub struct WorkerOptions {
     pub seed: u64,
     /// The last [`DiskBatch::cluster_record`] of the server, if any.
     pub cluster_record: Option<Vec<u8>>,
+    /// The same for all workers of one process, and initially the default.
+    pub sequencer: Arc<SharedSequencer>,
+    /// The last record of [`TurnIo::persist_sequencer_record`] that is durable, if any.
+    pub sequencer_record: Option<Vec<u8>>,
 }
 
 /// Everything that one thread of a server owns.
@@ -101,7 +105,6 @@ pub struct Worker {
     agent: Agent,
     limit_notifier: LimitNotifier,
     rounds: RoundDispatcher,
-    cuts: CutDriver,
     background: BackgroundWork,
     cluster_record: ClusterRecordWriter,
     /// Present until the first turn.
@@ -117,12 +120,14 @@ impl Worker {
         if let Some(record) = &options.cluster_record {
             cluster_record::load_record(record, &mut partitions, &mut environment)?;
         }
+        environment.turn.timestamp_source =
+            TimestampSource::from_version(environment.view.cluster_version);
+        sequencer::load_node(&options, &environment)?;
         Ok(Self {
             admission: RequestScheduler::default(),
             agent: Agent::new(&mut environment),
             limit_notifier: LimitNotifier::default(),
             rounds: RoundDispatcher::default(),
-            cuts: CutDriver::default(),
             background: BackgroundWork::new(options.reserved_fetch_bytes, now),
             environment,
             partitions,
@@ -148,6 +153,7 @@ impl Worker {
             environment.events.broadcast_event(|| LocalEvent::Server(peer.info.clone()));
         }
         let member = Member { server: peer.info.id, incarnation: peer.incarnation };
+        environment.sequencer.earlier_processes.record_version(member, peer.versions.active);
         environment.peers.record_pong(member, environment.turn.now);
         agent::exchange_routes(member.server, environment);
     }
@@ -214,6 +220,11 @@ impl Worker {
     /// Returns what the worker's state machines share, for inspection.
     pub fn get_environment(&self) -> &Environment {
         &self.environment
+    }
+
+    /// Returns the token of each primary that serves on this worker (R16).
+    pub fn list_tokens(&self) -> Vec<(PartitionId, stampede_protocol::commit::HomeToken)> {
+        self.engine.list_tokens()
     }
 
     /// Panics if the locks of the worker are inconsistent.

@@ -18,7 +18,7 @@ use stampede_protocol::transaction::{Execute, TransactionRequest};
 use stampede_replication::start_promotion;
 use stampede_store::prefetch::prefetch_bytes;
 use stampede_transaction::{
-    Caller, Engine, FollowerCopy, Job, PartitionService, RoleChange, ServingPartition,
+    Caller, Engine, FollowerCopy, Handling, Job, PartitionService, RoleChange, ServingPartition,
 };
 
 use super::agent::PartitionMeter;
@@ -96,8 +96,13 @@ impl Partition {
             let body = ResponseBody::Refused(Error::new(ErrorCode::Overloaded, message));
             return environment.outbox.respond(client, frame.partition, request_id, body);
         }
+        let is_fetched = environment.sequencer.requests.is_resuming();
         if let Some(partition) = self.borrow_serving(environment, engine) {
-            engine.handle_request(partition, Caller { client, request_id }, request);
+            if engine.handle_request(partition, Caller { client, request_id }, request, is_fetched)
+                == Handling::NeedsFetch
+            {
+                return environment.await_fetch((client, frame), (request_id, request));
+            }
             self.request_count += 1;
             match request {
                 TransactionRequest::Schedule(_) => self.meter.schedule_count += 1,
@@ -110,6 +115,10 @@ impl Partition {
                 _ => {}
             }
             return;
+        }
+        // The fetch that opens the primary then serves the request too.
+        if self.service.is_awaiting_fetch(&self.replica, environment) && self.replica.is_serving() {
+            return environment.await_fetch((client, frame), (request_id, request));
         }
         if let TransactionRequest::Prepare(prepare) = request
             && client.principal.can_prepare_directly(prepare, environment.turn.unix_time)
@@ -331,7 +340,9 @@ impl Partition {
         }
         // A new primary may still lack its service. A handover that has begun must suspend the service
         // before it goes on.
-        has_work || !self.service.is_current(&self.replica)
+        has_work
+            || !self.service.is_current(&self.replica)
+                && !self.service.is_awaiting_fetch(&self.replica, environment)
     }
 
     #[inline]
@@ -354,6 +365,14 @@ impl Partition {
         self.parked.is_none() && !self.replica.get_local_copy().has_image_stream()
     }
 
+    /// Returns whether a frame from `origin` should wait for a new primary. A client's request waits for the fetch of
+    /// that primary in the worker instead.
+    fn is_primary_changing(&self, origin: Origin, environment: &Environment) -> bool {
+        environment.inspect(&self.replica).is_primary_changing()
+            || matches!(origin, Origin::Peer(_))
+                && self.service.is_awaiting_fetch(&self.replica, environment)
+    }
+
     /// Keeps `frame` until the new primary is known. Returns false if none is expected soon.
     pub(super) fn park_frame(
         &mut self,
@@ -364,7 +383,7 @@ impl Partition {
         // The other members may have a primary that only the client reaches.
         let is_result_unlikely = matches!(origin, Origin::Client(_))
             && environment.inspect(&self.replica).is_campaign_failing();
-        let is_parked = environment.inspect(&self.replica).is_primary_changing()
+        let is_parked = self.is_primary_changing(origin, environment)
             && !is_result_unlikely
             && environment.parked_bytes < environment.turn.settings.max_parked_bytes;
         if is_parked {
@@ -381,8 +400,12 @@ impl Partition {
     #[cold]
     fn release_parked(&mut self, environment: &mut Environment) {
         let (partition, now) = (self.replica.get_partition(), environment.turn.now);
-        let is_waiting = environment.inspect(&self.replica).is_primary_changing();
         let Some(mut parked) = self.parked.take() else { return };
+        // Those of peers are parked again if they are released together with those of clients.
+        let is_waiting = environment.inspect(&self.replica).is_primary_changing()
+            || parked
+                .iterate()
+                .all(|((origin, _), _)| self.is_primary_changing(origin, environment));
         parked.drain_while(
             |&(_, deadline)| !is_waiting || deadline <= now,
             |(origin, _), bytes| {

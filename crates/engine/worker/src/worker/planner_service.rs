@@ -13,6 +13,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::agent::answer_time_query;
 use super::relay::find_agent_relay;
+use super::sequencer::PlannerLink;
 use crate::{ClientHandle, Destination};
 use crate::{Environment, Replica};
 
@@ -27,6 +28,7 @@ pub struct PlannerService {
     planner: Planner,
     /// The last entry that changed the planner's state. Until it commits, all output is held.
     last_written_index: LogIndex,
+    sequencer: PlannerLink,
 }
 
 impl PlannerService {
@@ -42,6 +44,7 @@ impl PlannerService {
                 &environment.turn,
             ),
             last_written_index: replica.get_primary_handle().get_next_index() - 1,
+            sequencer: PlannerLink::default(),
         }
     }
 
@@ -77,6 +80,9 @@ impl PlannerService {
         {
             servers.insert(report.info.id, report.info.clone());
         }
+        if let PlannerMessage::Report(report) = &message {
+            PlannerLink::compare_configurations(report, context.environment);
+        }
         self.planner.handle_message(relay.server, message, context.environment.turn.now);
     }
 
@@ -101,6 +107,11 @@ impl PlannerService {
     pub fn flush(&mut self, PlannerContext { replica, environment, .. }: &mut PlannerContext<'_>) {
         // The record lacks the version after `init`, and may have lost it in a forced recovery.
         self.planner.raise_cluster_version(environment.view.cluster_version);
+        self.sequencer.run_step(
+            &mut self.planner,
+            replica.get_primary_handle().get_next_index(),
+            environment,
+        );
         let has_changes = self.planner.drain_changed_records(|key, value| {
             let mutation =
                 Mutation { space: Space::Metadata, group: key, sort_key: &[], value: Some(value) };
@@ -114,6 +125,7 @@ impl PlannerService {
         let is_committed = replica.get_commit_index() >= self.last_written_index;
         if is_committed || is_mutated("version-active-before-commit") {
             environment.raise_cluster_version(self.planner.get_cluster_version());
+            self.sequencer.publish_configuration(replica.get_commit_index(), environment);
         }
         for (server, partition, message) in messages {
             // The direct copy is sent too, because a relay may not know the address of a new server.

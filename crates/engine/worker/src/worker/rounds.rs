@@ -1,7 +1,5 @@
 //! Passes the parts of shared rounds (R18) to their replicas as they arrive, without the inbox.
 
-use std::collections::VecDeque;
-
 use arrayvec::ArrayVec;
 use smallvec::SmallVec;
 use stampede_mutation::is_mutated;
@@ -11,12 +9,10 @@ use stampede_protocol::membership::Member;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::round::{AppendBatch, BatchAcknowledgement, MAX_PART_COUNT};
-use stampede_protocol::time::CommitTimestamp;
 use stampede_replication::{AppendOutcome, BatchReceipt, Replica, SentPart};
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 use stampede_transport::Outbox;
 
-use super::coverage_marks::Mark;
 use super::{Partition, PartitionTable};
 use crate::{Environment, Origin};
 
@@ -24,8 +20,6 @@ use crate::{Environment, Origin};
 #[derive(Default)]
 pub(super) struct RoundDispatcher {
     accepted: Vec<SentPart>,
-    /// The acknowledgements that wait for the seal of a cut or for R39, each with its sender and the clock of its batch.
-    held: VecDeque<(Member, BatchAcknowledgement, CommitTimestamp)>,
     forwarded_parts: Vec<u8>,
     forwarded_frame: Vec<u8>,
 }
@@ -101,58 +95,17 @@ impl RoundDispatcher {
         let worker_index = acknowledgement.id.worker_index;
         if worker_index == turn.worker_index {
             peers.record_acknowledgement(follower.server, turn.now);
-            let Some(clock) = replication.batches.find_clock(acknowledgement.id) else { return };
-            // Every output that the acknowledgement releases was held before its batch left (R2, R30).
-            if is_mutated("output-above-open-cut") || turn.try_expose(clock) {
-                self.count_acknowledgement(follower, acknowledgement, partitions, environment);
-            } else {
-                self.held.push_back((follower, *acknowledgement, clock));
-            }
+            replication.batches.handle_acknowledgement(
+                follower.server,
+                acknowledgement,
+                replication.disk.report.sequence,
+                turn,
+                &mut self.accepted,
+            );
+            self.deliver_acknowledgements(follower, partitions, environment);
         } else if worker_index < view.info.worker_count {
             outbox.forward_frame(worker_index, Origin::Peer(follower), frame);
         }
-    }
-
-    /// Counts the held acknowledgements that no open cut precedes any more, and limits the wait of the others.
-    #[inline]
-    pub fn resume_acknowledgements(
-        &mut self,
-        partitions: &mut PartitionTable,
-        environment: &mut Environment,
-    ) {
-        for _ in 0..self.held.len() {
-            let Some(held @ (follower, acknowledgement, clock)) = self.held.pop_front() else {
-                break;
-            };
-            if environment.turn.try_expose(clock) {
-                self.count_acknowledgement(follower, &acknowledgement, partitions, environment);
-            } else {
-                self.held.push_back(held);
-            }
-        }
-        let turn = &mut environment.turn;
-        if self.held.iter().any(|&(.., clock)| !turn.cuts.is_exposable(clock)) {
-            turn.record_mark(Mark::OutputAwaitedCut);
-            turn.cuts.update(|barrier| barrier.record_hold(turn.now));
-        }
-    }
-
-    fn count_acknowledgement(
-        &mut self,
-        follower: Member,
-        acknowledgement: &BatchAcknowledgement,
-        partitions: &mut PartitionTable,
-        environment: &mut Environment,
-    ) {
-        let Environment { turn, replication, .. } = environment;
-        replication.batches.handle_acknowledgement(
-            follower.server,
-            acknowledgement,
-            replication.disk.report.sequence,
-            turn,
-            &mut self.accepted,
-        );
-        self.deliver_acknowledgements(follower, partitions, environment);
     }
 
     /// Tells the primaries which of their entries are durable on this server.

@@ -1,5 +1,7 @@
 //! What runs on the primary of a partition, and its start and end with that role.
 
+use stampede_base::{FetchTicket, TimestampSource};
+use stampede_mutation::is_mutated;
 use stampede_placement::Planner;
 use stampede_protocol::id::{Epoch, PartitionId};
 use stampede_protocol::time::Timestamp;
@@ -52,6 +54,8 @@ pub(super) struct ServiceSlot {
     role: Role,
     /// The deadline of the service, unless it has been called since the last flush.
     flushed_deadline: Option<Timestamp>,
+    /// The fetch that the primary of this epoch awaits before it serves (R78).
+    opening_fetch: Option<Box<(Epoch, FetchTicket)>>,
 }
 
 impl ServiceSlot {
@@ -59,7 +63,7 @@ impl ServiceSlot {
     pub const SERVICE_BYTES: usize = std::mem::offset_of!(Self, role);
 
     pub fn new() -> Self {
-        Self { service: None, role: Role::Stopped, flushed_deadline: None }
+        Self { service: None, role: Role::Stopped, flushed_deadline: None, opening_fetch: None }
     }
 
     /// Returns the service if it takes messages.
@@ -95,6 +99,10 @@ impl ServiceSlot {
     /// Ends the service's turn.
     #[inline(always)]
     pub fn flush_service(&mut self, replica: &mut Replica, environment: &mut Environment) {
+        if self.opening_fetch.is_some() && !replica.is_serving() {
+            // The primary has resigned before its service started.
+            (environment.sequencer.requests.has_departure, self.opening_fetch) = (true, None);
+        }
         if self.flushed_deadline.is_some() {
             return;
         }
@@ -110,6 +118,15 @@ impl ServiceSlot {
     #[inline(always)]
     pub fn is_current(&self, replica: &Replica) -> bool {
         self.role == Role::from_replica(replica)
+    }
+
+    /// Returns whether `replica` is a primary whose service starts once a fetch has ended.
+    pub fn is_awaiting_fetch(&self, replica: &Replica, environment: &Environment) -> bool {
+        self.opening_fetch.as_deref().is_some_and(|&(epoch, ticket)| {
+            replica.is_primary()
+                && replica.get_epoch() == epoch
+                && !environment.turn.fetches.is_complete(ticket)
+        })
     }
 
     #[inline(always)]
@@ -142,6 +159,8 @@ impl ServiceSlot {
         environment: &mut Environment,
         engine: &mut Engine,
     ) {
+        self.opening_fetch = None;
+        environment.sequencer.requests.has_departure = true;
         if let Some(Service::Transactions(service)) = &mut self.service {
             abandon_work(service, replica, environment, engine, false);
             self.role = Role::Stopped;
@@ -155,9 +174,13 @@ impl ServiceSlot {
         environment: &mut Environment,
         engine: &mut Engine,
     ) {
+        if self.is_awaiting_fetch(replica, environment) {
+            return;
+        }
         let role = Role::from_replica(replica);
         self.flushed_deadline = None;
         environment.replication.changed_routes.push(replica.get_partition());
+        environment.sequencer.requests.has_departure |= !matches!(role, Role::Serving(_));
         if self.role.get_epoch().is_some_and(|epoch| Some(epoch) != role.get_epoch()) {
             self.detach_service(replica, environment, engine);
             if let Some(Service::Planner(planner)) = self.service.take() {
@@ -166,9 +189,18 @@ impl ServiceSlot {
             self.role = Role::Stopped;
         }
         if self.role == Role::Stopped && role != Role::Stopped {
+            if replica.get_partition() != PartitionId::SYSTEM {
+                // The service takes over the log leases only when it starts, which may be deferred below.
+                replica.get_primary_handle().retain_log_after(Some(0));
+            }
             // The service dates commits and keys, for which the host's clock alone does not suffice (R70).
             let needs_time = replica.get_partition() != PartitionId::SYSTEM;
             if needs_time && !environment.turn.agreed_clock.has_agreement() {
+                return;
+            }
+            if replica.get_partition() != PartitionId::SYSTEM
+                && self.request_opening_fetch(replica, environment)
+            {
                 return;
             }
             if !engine.can_attach_partition(replica.get_state()) {
@@ -189,6 +221,35 @@ impl ServiceSlot {
             }
             None => {}
         }
+    }
+
+    /// Requests a fetch if the primary needs one before it serves. Returns whether it did.
+    ///
+    /// Whatever its predecessor has closed was issued before the election (R78). The fetch also covers the timestamps
+    /// in its log, which may stem from a backup, from another cluster or from an earlier release (R81).
+    fn request_opening_fetch(
+        &mut self,
+        replica: &mut Replica,
+        environment: &mut Environment,
+    ) -> bool {
+        let Environment { turn, sequencer, .. } = environment;
+        let (epoch, logged) = (replica.get_epoch(), replica.get_state().get_max_timestamp());
+        let has_fetched = self.opening_fetch.take().is_some_and(|fetch| fetch.0 == epoch)
+            || matches!(&self.service, Some(Service::Transactions(service)) if service.get_epoch() == epoch)
+            || is_mutated("new-primary-serves-without-fetch");
+        let is_covered = logged <= turn.commit_clock.get_latest()
+            || is_mutated("new-primary-does-not-cover-its-log");
+        if turn.timestamp_source == TimestampSource::WallClock || has_fetched && is_covered {
+            return false;
+        }
+        if !is_covered {
+            turn.fetches.carry_timestamp(logged);
+        }
+        PartitionService::start_expiry_clock(&mut replica.get_primary_handle(), turn);
+        let ticket = turn.fetches.request_fetch();
+        sequencer.primaries.push(ticket, replica.get_partition());
+        self.opening_fetch = Some(Box::new((epoch, ticket)));
+        true
     }
 
     /// A service that has moved from another worker continues, so that it repeats no attempt number.

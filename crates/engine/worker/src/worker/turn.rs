@@ -57,6 +57,10 @@ pub trait TurnIo {
     /// Passes the `batch` of `worker` to the write-ahead log.
     fn persist_batch(&mut self, worker: &Worker, batch: DiskBatch);
 
+    /// Replaces the saved `record` of the sequencer, and then calls [`Worker::handle_sequencer_record_saved`].
+    /// The server has one such save at a time.
+    fn persist_sequencer_record(&mut self, record: Vec<u8>);
+
     /// Sends `output`.
     fn transmit_output(&mut self, output: Output<'_>);
 }
@@ -67,7 +71,6 @@ impl Worker {
         self.begin_turn(now, io.measure_pressure());
         io.receive_local_input(self);
         io.receive_from_peers(self);
-        self.follow_cuts();
         // The sync of what the followers have accepted overlaps the rest of the turn.
         self.persist_records(io);
         self.transmit_local_frames(io);
@@ -80,15 +83,12 @@ impl Worker {
         self.admit_forwarded_requests();
         self.handle_inbox();
         let timer_deadline = self.expire_timers();
-        self.follow_cuts();
         self.replicate_writes();
-        let maintenance_deadline = self.run_maintenance();
+        let maintenance_deadline = self.run_maintenance().min(self.run_sequencer(io));
         let Environment { turn, peers, outbox, replication, .. } = &mut self.environment;
-        let floor_deadline = self.engine.request_clock_floors(turn, outbox);
         let receipt_deadline = replication.finish_turn(turn, peers, outbox);
-        let cut_deadline = self.cuts.finish_turn(&mut self.environment).min(floor_deadline);
         self.persist_records(io);
-        let output_deadline = self.transmit_output(io).min(receipt_deadline).min(cut_deadline);
+        let output_deadline = self.transmit_output(io).min(receipt_deadline);
         self.count_held_results();
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
     }
@@ -135,23 +135,12 @@ impl Worker {
         self.environment.turn.pressure =
             Pressure { queue_delay, network_delay, unstable_bytes, ..pressure };
         self.admission.begin_turn(now);
-        self.cuts.record_turn(pause, pressure.busy_fraction);
         self.engine.begin_turn(now);
         if self.replay.take().is_some() {
             self.finish_replay();
         } else {
             self.partitions.handle_pause(pause, &mut self.environment);
         }
-    }
-
-    /// Advances the server's cuts, and lets the outputs and the reads that have waited for them go on.
-    #[inline]
-    fn follow_cuts(&mut self) {
-        self.cuts.advance_if_due(&mut self.environment);
-        let Environment { turn, peers, .. } = &mut self.environment;
-        self.engine.update_hidden_timestamp(turn, peers);
-        self.rounds.resume_acknowledgements(&mut self.partitions, &mut self.environment);
-        self.engine.follow_cuts(&self.environment.turn);
     }
 
     /// Returns how long requests currently wait to be read, or else to be admitted.
@@ -200,6 +189,7 @@ impl Worker {
             }
             self.partitions.handle_peer_change(&mut self.environment);
             self.agent.handle_peer_change(&mut self.environment);
+            self.environment.learn_sequencer_sessions();
         }
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
         self.discard_unused_clock_agreement();
@@ -213,7 +203,7 @@ impl Worker {
         notice_deadline.min(shutdown_deadline)
     }
 
-    /// A worker without copies pings nobody, so its agreed time would diverge, and cuts would spread it (R70).
+    /// A worker without copies pings nobody, so its agreed time would diverge (R70).
     /// This follows the partitions' timeouts, which watch their peers again after a pause.
     fn discard_unused_clock_agreement(&mut self) {
         let Environment { turn, view, peers, .. } = &mut self.environment;

@@ -41,7 +41,7 @@ fn create_progress_reporter() -> impl Fn(&'static str, u64, u64) + Sync {
     }
 }
 
-/// Prints the warnings of a capture, such as that of an uncertified cut (R32), until the result is dropped.
+/// Prints the warnings of a capture until the result is dropped.
 fn install_capture_logger() -> io::Result<WorkerGuard> {
     let filter = Targets::new().with_target("stampede_backup::capture", Level::WARN);
     install_logger(filter, LogFormat::Text)

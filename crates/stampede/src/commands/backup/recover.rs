@@ -83,7 +83,8 @@ async fn run_pass(
     let is_acting = (arguments.trust_disks || arguments.accept_data_loss) && !arguments.dry_run;
     let (forced, remaining): (Vec<_>, Vec<_>) = (plan.partitions.iter())
         .partition(|partition| is_acting && arguments.allows_remedy(partition.remedy));
-    if !forced.is_empty() {
+    let has_lost_sequencer = is_acting && plan.lost_sequencer.is_some();
+    if !forced.is_empty() || has_lost_sequencer {
         if !arguments.yes {
             ensure!(
                 io::stdin().is_terminal(),
@@ -93,10 +94,7 @@ async fn run_pass(
             confirm_plan(&options, &plan, forced.len()).await?;
         }
         let client = plan.prepare_recovery(options.clone()).await?;
-        if forced.iter().any(|partition| partition.remedy == Remedy::AcceptDataLoss) {
-            // A lost decision aborts the intent of its idempotency key, in whichever partition.
-            record_key_loss(&client, plan.iterate_intact_partitions()).await?;
-        }
+
         let (system, data): (Vec<_>, Vec<_>) =
             forced.iter().partition(|plan| plan.partition == PartitionId::SYSTEM);
         if !system.is_empty() {
@@ -109,6 +107,17 @@ async fn run_pass(
                 );
                 return Ok(false);
             }
+        }
+        // No new primary serves without the sequencer (R78).
+        let has_planner = remaining
+            .iter()
+            .all(|plan| plan.partition != PartitionId::SYSTEM || plan.remedy == Remedy::Wait);
+        if has_planner && client.get_sequencer().await?.is_some() {
+            client.recover_sequencer().await.context("cannot recover the sequencer")?;
+        }
+        if forced.iter().any(|partition| partition.remedy == Remedy::AcceptDataLoss) {
+            // A lost decision aborts the intent of its idempotency key, in whichever partition.
+            record_key_loss(&client, plan.iterate_intact_partitions()).await?;
         }
         outcome.add_partitions(force_recovery(&client, &data, &create_progress_reporter()).await?);
     }
@@ -134,7 +143,11 @@ async fn run_pass(
                 format_servers(&servers_to_empty)
             ))?;
         }
-    } else if !plan.partitions.is_empty() && outcome.resumed.is_empty() {
+    } else if has_lost_sequencer {
+        print_line("Recovered the sequencer.")?;
+    } else if (!plan.partitions.is_empty() || plan.lost_sequencer.is_some())
+        && outcome.resumed.is_empty()
+    {
         print_line("Nothing was changed.")?;
     }
     let blocked_count =
@@ -156,7 +169,9 @@ async fn confirm_plan(
     plan: &RecoveryPlan,
     count: usize,
 ) -> anyhow::Result<()> {
-    eprint!("Force the recovery of {count} partitions? Type yes to continue: ");
+    let subject =
+        if count == 0 { "the sequencer".to_owned() } else { format!("{count} partitions") };
+    eprint!("Force the recovery of {subject}? Type yes to continue: ");
     let read_answer = || io::stdin().lines().next().transpose();
     let answer = tokio::task::spawn_blocking(read_answer).await??.unwrap_or_default();
     ensure!(answer.trim() == "yes", "not confirmed; nothing was changed");
@@ -167,6 +182,16 @@ async fn confirm_plan(
 }
 
 fn format_plan(plan: &RecoveryPlan) -> String {
+    let partitions = format_partition_plans(plan);
+    let Some(sequencer) = &plan.lost_sequencer else { return partitions };
+    format!(
+        "{partitions}\n\nThe sequencer, on servers {}, has no quorum, and needs --trust-disks unless its members return.\n\
+ No commit is lost. First make sure that the missing servers are stopped, not just cut off.",
+        format_servers(&sequencer.members)
+    )
+}
+
+fn format_partition_plans(plan: &RecoveryPlan) -> String {
     if plan.partitions.is_empty() {
         return format!("All {} partitions have a primary.", plan.partition_count);
     }

@@ -16,7 +16,6 @@ use stampede_protocol::routing::RoutingTable;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::TransactionResponse;
 
-use super::certified_cuts::CertifiedCuts;
 use super::history::HistoryTracker;
 use super::images::ImageStreams;
 use super::{
@@ -88,7 +87,8 @@ pub struct Capture {
     /// The timestamps between the last page of a primary and the first one of its successor. If all disks were
     /// rolled back in between, other partitions still hold undone commits, until their own next page.
     unconfirmed_ranges: Vec<Range<CommitTimestamp>>,
-    certified_cuts: CertifiedCuts,
+    /// The first timestamp that all partitions have resolved. An earlier process may have emitted any lower cut.
+    first_resolved_timestamp: Option<CommitTimestamp>,
     max_clock: CommitTimestamp,
     now: Timestamp,
     next_poll_at: Timestamp,
@@ -135,7 +135,7 @@ impl Capture {
         };
         Self {
             cluster_id,
-            certified_cuts: CertifiedCuts::new(position.partitions.len(), &options),
+            first_resolved_timestamp: None,
             options,
             reader_id: position.reader_id,
             partitions: position.partitions.iter().zip(0..).map(create_partition).collect(),
@@ -327,19 +327,19 @@ impl Capture {
         PartitionId(timestamps.zip(0..).min().expect("a cluster has a partition").1)
     }
 
-    /// Returns whether all partitions have long answered without a common certified cut.
-    pub fn is_cut_overdue(&self) -> bool {
-        self.certified_cuts.is_overdue()
-    }
-
     fn emit_cut(&mut self) {
         let slowest = &self.partitions[usize::from(self.find_slowest_partition().0)];
         let Some(resolved_timestamp) = slowest.resolved_timestamp else { return };
         self.unconfirmed_ranges.retain(|range| range.end > resolved_timestamp);
         let starts = self.unconfirmed_ranges.iter().map(|range| range.start);
-        let range = self.cut.min_timestamp..=starts.fold(resolved_timestamp, CommitTimestamp::min);
-        let Some(timestamp) = self.certified_cuts.choose_cut(range) else { return };
-        if timestamp >= self.cut.min_timestamp && timestamp > self.cut.timestamp {
+        let resolved_timestamp = starts.fold(resolved_timestamp, CommitTimestamp::min);
+        let first_timestamp = *self.first_resolved_timestamp.get_or_insert(resolved_timestamp);
+        // A commit time has whole microseconds, and so names a cut only at the end of one (R79).
+        let next_us = resolved_timestamp.0.saturating_add(1) / 1000;
+        let timestamp = CommitTimestamp((next_us * 1000).saturating_sub(1));
+        if timestamp >= self.cut.min_timestamp.max(first_timestamp)
+            && timestamp > self.cut.timestamp
+        {
             self.cut.timestamp = timestamp;
             self.events.push_back(CaptureEvent::Cut(self.cut));
         }
@@ -373,9 +373,6 @@ impl Capture {
                 min_timestamp: self.max_clock,
                 tables: self.options.tables.clone(),
                 is_resumable: self.options.is_resumable,
-                min_cut: self.certified_cuts.min_timestamp.max(self.cut.min_timestamp),
-                demands_cuts: !self.is_paused && self.certified_cuts.take_demand(self.now),
-                is_cut_overdue: !self.is_paused && self.certified_cuts.period_request.is_active(),
             };
             partition.pending_read = Some(PendingRead {
                 after_index: index,
@@ -492,8 +489,6 @@ impl Capture {
         self.emit_log(id, position.index, page.records);
         if page.resolved_timestamp.is_none() {
             self.schedule_read(id);
-        } else {
-            self.certified_cuts.record_cuts(id, page.certified_cuts, self.now);
         }
     }
 

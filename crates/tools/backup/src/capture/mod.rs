@@ -1,15 +1,13 @@
 //! Follows the committed changes of all partitions while they serve, and names consistent cuts of them.
 //!
 //! Each partition is copied once, from any of its replicas. Its primary is then polled for the next
-//! entries and its resolved timestamp. A cut is a certified one below all of those (R32). [`Capture`] is the
+//! entries and its resolved timestamp. A cut is at or below all of those (R32, R79). [`Capture`] is the
 //! protocol, without I/O, and [`CaptureStream`] runs it against a cluster.
 
-mod certified_cuts;
 pub(crate) mod connection;
 mod history;
 mod images;
 mod machine;
-mod period_request;
 mod source;
 mod stream;
 
@@ -23,7 +21,6 @@ use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
 pub use stampede_protocol::log_read::{Cut, PartitionPosition};
 use stampede_protocol::time::CommitTimestamp;
 
-pub(crate) use self::certified_cuts::UNCERTIFIED_MESSAGE;
 pub use self::machine::Capture;
 pub use self::stream::{CaptureBatch, CaptureStream};
 

@@ -22,7 +22,6 @@ use super::{BackupMetrics, format_time};
 use crate::BackupError;
 use crate::capture::{
     CaptureBatch, CaptureEvent, CaptureFailure, CaptureOptions, CaptureStream, Cut,
-    UNCERTIFIED_MESSAGE,
 };
 
 /// The last stored cut is at most the sum of these two old, plus the time of its writes.
@@ -369,7 +368,6 @@ impl ChainWriter {
                     "{chain}: {copied_count} of {partition_count} partitions are copied"
                 );
             }
-            None if capture.is_cut_overdue() => UNCERTIFIED_MESSAGE.to_owned(),
             None => format!("waiting for partition {}", capture.find_slowest_partition()),
         };
         tracing::warn!("{chain} has stored no cut for {} s: {cause}", age.as_secs());

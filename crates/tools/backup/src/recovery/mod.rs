@@ -13,6 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use stampede_client::{Client, ClientOptions, Target};
 use stampede_mutation::is_mutated;
+use stampede_protocol::admin::sequencer::SequencerSnapshot;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClientGeneration, ClusterId, PartitionId, ServerId};
@@ -55,6 +56,8 @@ pub struct RecoveryPlan {
     pub unreachable_addresses: Vec<String>,
     /// The partitions without a primary.
     pub partitions: Vec<PartitionPlan>,
+    /// The sequencer, if the planner answers and finds it without a quorum (R85).
+    pub lost_sequencer: Option<SequencerSnapshot>,
 }
 
 impl RecoveryPlan {
@@ -153,7 +156,20 @@ pub async fn plan_recovery(
     let mut unreachable_servers =
         BTreeSet::from_iter(servers.routing.servers.keys().chain(named).copied());
     unreachable_servers.retain(|server| !servers.connections.contains_key(server));
+    let mut lost_sequencer = None;
+    if partitions.iter().all(|plan| plan.partition != PartitionId::SYSTEM) {
+        let sequencer = Client::new(options.clone())?.get_sequencer().await.ok().flatten();
+        lost_sequencer = sequencer.filter(|sequencer| {
+            // The planner needs some seconds to notice that a server is down.
+            let is_missing = |id: &&ServerId| {
+                sequencer.missing_members.contains(id) || unreachable_servers.contains(id)
+            };
+            !sequencer.has_quorum
+                || sequencer.members.iter().filter(is_missing).count() > sequencer.members.len() / 2
+        });
+    }
     Ok(RecoveryPlan {
+        lost_sequencer,
         cluster_id: servers.get_cluster_id(),
         partition_count,
         reachable_servers: servers.list_servers(),

@@ -34,6 +34,7 @@ pub fn recover_with_loss(race: &mut Race) {
         race.run_steps(8);
         healthy_count = if race.simulation.is_healthy() { healthy_count + 1 } else { 0 };
     }
+    race.simulation.recover_sequencer();
     race.simulation.audit();
 }
 

@@ -201,7 +201,7 @@ fn promotion_applies_a_commit_that_follows_an_entry_above_the_cut() {
     };
     hold_commits(&mut pair.source, HOME);
     let timestamp = pair.commit_transfer();
-    // The servers certify a cut. The pending intent of this deposit keeps it below the next one.
+    // The pending intent of this deposit keeps the cut below the next one.
     pair.run_for(100);
     let other_partitions = [2, 3].map(PartitionId);
     pair.source.execute(1, &create_deposit(&pair.source, &other_partitions)).unwrap();

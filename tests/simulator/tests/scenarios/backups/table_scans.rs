@@ -133,7 +133,6 @@ fn log_of_one_table_holds_nothing_of_another() {
         let read = LogRead {
             is_resumable: false,
             reader_id: 1,
-            is_standby: false,
             after_index,
             retained_index: after_index,
             max_bytes: 1 << 20,

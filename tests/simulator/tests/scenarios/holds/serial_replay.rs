@@ -233,7 +233,7 @@ fn check_history(seed: u64, row_bytes: usize, round_count: usize, has_cuts: bool
     println!("seed {seed}, row_bytes {row_bytes}");
     let mut simulation = create_cluster(Options::new(seed, 4));
     let mut generator = BasketGenerator::new(&simulation, seed, row_bytes);
-    // A feed changes when additions are reported (R39).
+    // With a feed, intents and commits also carry their ids.
     let has_stock_feed = !seed.is_multiple_of(3);
     for table in [ORDER_TABLE].into_iter().chain(has_stock_feed.then_some(STOCK_TABLE)) {
         create_feed(&mut simulation, table, &[table], u64::MAX);

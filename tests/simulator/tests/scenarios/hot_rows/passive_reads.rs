@@ -1,4 +1,4 @@
-//! Reads of a row that is never free of pending additions (R20).
+//! Reads of a row that is never free of pending additions, with the sequencer (R77) and without it (R20).
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -6,7 +6,6 @@ use stampede_protocol::Transaction;
 use stampede_protocol::time::Timestamp;
 use stampede_sim::{Options, Simulation};
 
-use crate::sale::get_quantile;
 use crate::support::*;
 
 /// The amounts of the two kinds of additions. A balance shows how many of each it includes.
@@ -46,8 +45,8 @@ fn create_request(simulation: &Simulation, action: Action, is_local: bool) -> (u
 }
 
 /// Runs concurrent reads and additions, of which `large_fraction` add the large amount.
-fn record_calls(seed: u64, large_fraction: f64) -> Vec<Call> {
-    let mut simulation = create_cluster(Options::new(seed, 3));
+fn record_calls(options: Options, large_fraction: f64) -> Vec<Call> {
+    let mut simulation = create_cluster(options);
     let mut load = Transaction::new();
     load.update((TABLE, &simulation.find_key(PARTICIPANT))).set(FIELD, 0);
     simulation.execute(0, &load).unwrap();
@@ -111,18 +110,28 @@ fn assert_linearizable(calls: &[Call]) {
 #[test]
 fn reads_among_equal_additions_are_linearizable_and_delay_none() {
     for seed in [1, 1 + (14 << 32)] {
-        let calls = record_calls(seed, 0.0);
-        assert_linearizable(&calls);
-        // An addition that waited for a read would also wait for the `Commit`s that the read needs.
-        let latencies = Vec::from_iter(calls.iter().map(|call| call.end - call.start));
-        let max_latency = get_quantile(&latencies, 1.0);
-        assert!(max_latency < to_millis(LINK_DELAY_MS + 6), "a call took {max_latency:?}");
+        // A read at a fetched timestamp may wait for an addition from its `Prepare` to its `Commit`.
+        for (options, max_read_ms) in [
+            (Options::new(seed, 3), 2 * LINK_DELAY_MS),
+            (disable_sequencer(Options::new(seed, 3)), LINK_DELAY_MS + 6),
+        ] {
+            let calls = record_calls(options, 0.0);
+            assert_linearizable(&calls);
+            for call in calls {
+                // An addition that waited for a read would also wait for the `Commit`s that the read needs.
+                let max_ms =
+                    if call.action == Action::Read { max_read_ms } else { LINK_DELAY_MS + 6 };
+                assert!(call.end - call.start < to_millis(max_ms), "{call:?} exceeds {max_ms} ms");
+            }
+        }
     }
 }
 
 #[test]
 fn reads_among_different_additions_are_linearizable() {
     for (seed, large_fraction) in (2..).zip([0.02, 0.05, 0.1, 0.5]) {
-        assert_linearizable(&record_calls(seed, large_fraction));
+        for options in [Options::new(seed, 3), disable_sequencer(Options::new(seed, 3))] {
+            assert_linearizable(&record_calls(options, large_fraction));
+        }
     }
 }

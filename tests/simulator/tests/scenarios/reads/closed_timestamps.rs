@@ -1,16 +1,24 @@
-//! Nothing commits at or below the timestamp of a snapshot read, whichever primary follows (R27, R28).
+//! Nothing commits at or below a timestamp that a primary has reported as resolved, whichever primary follows (R27, R28).
+//!
+//! These clusters have no sequencer, as during an upgrade. With one, a new primary fetches instead (R78).
 
 use std::time::Duration;
 
-use stampede_protocol::Consistency;
+use stampede_client::Target;
+use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::log_read::{LogPage, LogRead};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::time::CommitTimestamp;
-use stampede_sim::{Body, DiskCondition, DiskDamage, Message, Node, Options, Simulation, Verdict};
+use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
+use stampede_sim::{
+    Body, DiskCondition, DiskDamage, Message, Node, Options, Simulation, Ticket, Verdict,
+};
 use stampede_worker::Durability;
 
-use super::{HOUR_US, create_read, start_read};
+use super::HOUR_US;
 use crate::support::*;
 
 const SERVERS: [ServerId; 3] = [ServerId(1), ServerId(2), ServerId(3)];
@@ -20,7 +28,11 @@ const FAST_SERVER: ServerId = SERVERS[0];
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(175);
 
 fn create_options(seed: u64) -> Options {
-    Options { partition_count: 2, worker_counts: vec![1; 3], ..Options::new(seed, 3) }
+    disable_sequencer(Options {
+        partition_count: 2,
+        worker_counts: vec![1; 3],
+        ..Options::new(seed, 3)
+    })
 }
 
 fn create_lopsided_cluster(options: Options) -> Simulation {
@@ -33,16 +45,35 @@ fn create_lopsided_cluster(options: Options) -> Simulation {
     simulation
 }
 
-/// Reads both partitions while the clock of [`FAST_SERVER`] is an hour ahead. Returns the timestamp.
+/// Polls the log of [`PARTICIPANT`], which closes a timestamp. Only the first poll logs an entry.
+fn start_log_read(simulation: &mut Simulation) -> Ticket {
+    let (primary, mut bytes) = (simulation.find_primary(PARTICIPANT).unwrap(), Vec::new());
+    let after_index = simulation.get_replica_status(primary, PARTICIPANT).unwrap().last.index;
+    encode(&mut bytes, &LogRead { after_index, max_bytes: 1 << 20, ..LogRead::default() });
+    let body = RequestBody::Transaction(TransactionRequest::ReadLog(&bytes));
+    simulation.start_request(0, |machine, token| {
+        machine.call(Target::Primary(PARTICIPANT), &body, None, token)
+    })
+}
+
+fn close_timestamp(simulation: &mut Simulation) -> CommitTimestamp {
+    let ticket = start_log_read(simulation);
+    let response = simulation.wait_for_call(ticket).unwrap();
+    let ResponseBody::Transaction(TransactionResponse::Committed { results }) = response.decode()
+    else {
+        panic!("the poll has failed: {:?}", response.decode());
+    };
+    decode::<LogPage>(results).unwrap().resolved_timestamp.unwrap()
+}
+
+/// Closes a timestamp while the clock of [`FAST_SERVER`] is an hour ahead. Returns the timestamp.
 fn read_ahead(simulation: &mut Simulation) -> CommitTimestamp {
     read_with_offset(simulation, HOUR_US)
 }
 
 fn read_with_offset(simulation: &mut Simulation, offset_us: i64) -> CommitTimestamp {
     simulation.set_wall_clock_offset(FAST_SERVER, offset_us);
-    let read = create_read(simulation, &[HOME, PARTICIPANT]);
-    let ticket = start_read(simulation, 0, &read, Consistency::Snapshot);
-    let timestamp = simulation.wait_for_transaction(ticket).unwrap().timestamp;
+    let timestamp = close_timestamp(simulation);
     assert!(timestamp.to_unix_us() > simulation.get_wall_clock_us() + HOUR_US as u64 / 2);
     timestamp
 }
@@ -158,9 +189,8 @@ fn followers_acknowledge_no_read_above_their_durable_ceiling() {
     for server in [SERVERS[1], SERVERS[2]] {
         simulation.set_disk_condition(server, DiskCondition::Stalled);
     }
-    let read = create_read(&simulation, &[HOME, PARTICIPANT]);
     let answers = [(); 4].map(|()| {
-        let ticket = start_read(&mut simulation, 0, &read, Consistency::Snapshot);
+        let ticket = start_log_read(&mut simulation);
         simulation.run_for(RENEWAL_INTERVAL);
         simulation.has_reply(ticket)
     });
@@ -197,9 +227,7 @@ fn commit_times_advance_and_recover_after_a_wall_clock_is_corrected() {
 #[test]
 fn restart_of_one_server_does_not_move_commit_times_ahead() {
     let mut simulation = create_lopsided_cluster(create_options(6));
-    let read = create_read(&simulation, &[HOME, PARTICIPANT]);
-    let ticket = start_read(&mut simulation, 0, &read, Consistency::Snapshot);
-    simulation.wait_for_transaction(ticket).unwrap();
+    close_timestamp(&mut simulation);
     simulation.kill_server(FAST_SERVER);
     simulation.start_server(FAST_SERVER);
     simulation.wait_until_healthy();
@@ -213,9 +241,7 @@ fn restart_of_all_servers_does_not_move_commit_times_ahead() {
     // With two restarted servers, the candidate may be the one without a replayed ceiling.
     for (seed, first_index) in (0..8).zip([0, 1].into_iter().cycle()) {
         let mut simulation = create_lopsided_cluster(create_options(seed));
-        let read = create_read(&simulation, &[HOME, PARTICIPANT]);
-        let ticket = start_read(&mut simulation, 0, &read, Consistency::Snapshot);
-        simulation.wait_for_transaction(ticket).unwrap();
+        close_timestamp(&mut simulation);
         let (start_us, servers) = (simulation.get_wall_clock_us(), &SERVERS[first_index..]);
         servers.iter().for_each(|&server| simulation.kill_server(server));
         servers.iter().for_each(|&server| simulation.start_server(server));

@@ -1,12 +1,10 @@
-//! A feed keeps the order of consecutive additions to one row with any clocks (R39).
+//! A feed keeps the order of consecutive additions to one row with any clocks (R75, R79).
 //!
 //! The first addition commits at a timestamp far ahead of the clocks of [`PARTICIPANT`], whose `Commit` is lost.
 
-use std::time::Duration;
-
 use stampede_client::{IdempotencyKey, StatusQuery, TransactionOptions};
 use stampede_protocol::commit::CommitBody;
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{create_feed, drain_feed};
@@ -71,24 +69,16 @@ fn isolate_participant_from_fast_clocks(simulation: &mut Simulation) {
     set_fast_clocks(simulation);
 }
 
-/// Asserts that `tickets` are answered only once the participant is reachable again.
+/// Awaits `tickets`, which reveal the first addition, and then adds again. The participant hears nothing of its home.
 #[track_caller]
-fn assert_answers_await_participant(simulation: &mut Simulation, tickets: &[Ticket]) {
-    simulation.run_for(to_millis(40));
+fn assert_order_after_answers(simulation: &mut Simulation, tickets: &[Ticket]) {
+    let is_answered =
+        |simulation: &Simulation| tickets.iter().all(|&ticket| simulation.has_reply(ticket));
+    assert!(simulation.run_until(to_millis(100), |simulation| is_answered(simulation)));
     let home_row = simulation.read_row((TABLE, &simulation.find_key(HOME)));
     assert_eq!(home_row.unwrap().get_integer(FIELD), Some(4), "the home has not committed");
-    // That read has waited until the home's worker stopped holding its outputs.
-    simulation.run_for(to_millis(40));
-    for (index, &ticket) in tickets.iter().enumerate() {
-        assert!(!simulation.has_reply(ticket), "request {index} was answered early");
-    }
-    simulation.clear_filter();
-    simulation.wait_for_transaction(tickets[0]).unwrap();
     let second = start_second_addition(simulation);
     simulation.wait_for_transaction(second).unwrap();
-    assert!(simulation.run_until(to_millis(1000), |simulation| {
-        tickets[1..].iter().all(|&ticket| simulation.has_reply(ticket))
-    }));
     assert_feed_order(simulation);
 }
 
@@ -117,7 +107,7 @@ fn feed_keeps_the_order_of_additions_across_a_failover_of_their_partition() {
 }
 
 #[test]
-fn status_of_a_feed_addition_awaits_the_clock_of_its_participant() {
+fn feed_keeps_the_order_after_a_status_query() {
     for changes_primary in [false, true] {
         let (mut simulation, first) = create_feed_cluster(create_options(10));
         isolate_participant_from_fast_clocks(&mut simulation);
@@ -131,12 +121,12 @@ fn status_of_a_feed_addition_awaits_the_clock_of_its_participant() {
         let status = simulation.start_request(3, |machine, token| {
             machine.query_status(&StatusQuery::Id(id), None, token)
         });
-        assert_answers_await_participant(&mut simulation, &[ticket, status]);
+        assert_order_after_answers(&mut simulation, &[ticket, status]);
     }
 }
 
 #[test]
-fn key_of_a_feed_addition_awaits_the_clock_of_its_participant() {
+fn feed_keeps_the_order_after_another_request_has_found_the_key() {
     for key_partition in [HOME, KEY_PARTITION] {
         let (mut simulation, first) =
             create_feed_cluster(Options { partition_count: 4, ..create_options(11) });
@@ -153,7 +143,7 @@ fn key_of_a_feed_addition_awaits_the_clock_of_its_participant() {
                 ticket
             },
         );
-        assert_answers_await_participant(&mut simulation, &tickets);
+        assert_order_after_answers(&mut simulation, &tickets);
     }
 }
 
@@ -168,7 +158,6 @@ fn feed_adds_no_latency_to_an_addition() {
     let with_feed = measure_latency(&mut simulation, &deposit);
     let without_feed = measure_latency(&mut create_split_cluster(create_options(12)), &deposit);
     assert!(with_feed < without_feed.mul_f64(1.05), "{with_feed:?} against {without_feed:?}");
-    assert_eq!(simulation.count_marks("report awaited an acknowledgement"), 0);
 }
 
 #[test]
@@ -189,42 +178,22 @@ fn feed_keeps_the_order_of_consecutive_writes_to_two_rows() {
 }
 
 #[test]
-fn read_of_the_home_reveals_no_addition_before_the_clock_of_its_participant_has_passed_it() {
-    let (mut simulation, first) = create_feed_cluster(create_options(14));
-    isolate_participant_from_fast_clocks(&mut simulation);
-    let ticket = simulation.start_transaction(1, &first);
-    simulation.run_for(to_millis(5));
-    let mut read = Transaction::new();
-    read.get((TABLE, &simulation.find_key(HOME)));
-    let read_ticket = simulation.start_transaction(3, &read);
-    simulation.run_for(to_millis(40));
-    assert!(!simulation.has_reply(read_ticket), "the read was answered early");
-    simulation.clear_filter();
-    // The request of this commit covers the lost one.
-    let mut other = create_deposit(&simulation, &[HOME, HOME]);
-    other.put((TABLE, &simulation.find_key(PARTICIPANT), "other"), &Row::new());
-    simulation.execute(0, &other).unwrap();
-    simulation.wait_for_transaction(read_ticket).unwrap();
-    let second = start_second_addition(&mut simulation);
-    for ticket in [second, ticket] {
-        simulation.wait_for_transaction(ticket).unwrap();
+fn slow_or_failed_participant_of_a_feed_delays_no_other_commit() {
+    for is_failed in [false, true] {
+        let (mut simulation, first) = create_feed_cluster(create_options(15));
+        let [home, participant] =
+            [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+        simulation.delay_link(home, participant, to_millis(100));
+        simulation.start_transaction(1, &first);
+        simulation.run_for(to_millis(2));
+        if is_failed {
+            simulation.kill_server(participant);
+        }
+        let start = simulation.get_time();
+        simulation.execute(2, &create_deposit(&simulation, &[HOME])).unwrap();
+        let latency = simulation.get_time() - start;
+        assert!(latency < to_millis(2), "is_failed={is_failed}: latency={latency:?}");
     }
-    assert_feed_order(&mut simulation);
-}
-
-#[test]
-fn failed_participant_of_a_feed_delays_other_commits_by_twice_the_clock_offset() {
-    let (mut simulation, first) = create_feed_cluster(create_options(15));
-    intercept(&mut simulation, Verdict::Drop, |message| {
-        matches!(message.body, Body::Peer(PeerMessage::RaiseClock(_)))
-    });
-    simulation.start_transaction(1, &first);
-    simulation.run_for(to_millis(2));
-    simulation.kill_server(simulation.find_primary(PARTICIPANT).unwrap());
-    let start = simulation.get_time();
-    simulation.execute(2, &create_deposit(&simulation, &[HOME])).unwrap();
-    let latency = simulation.get_time() - start;
-    assert!((to_millis(15)..to_millis(25)).contains(&latency), "latency={latency:?}");
 }
 
 /// Returns a cluster with a feed, and two transactions that write different rows of [`PARTICIPANT`].
@@ -255,7 +224,6 @@ fn assert_order_precedes_shipment(simulation: &mut Simulation) {
     assert!(values == [1, 2], "the feed inverts the writes: {values:?}");
 }
 
-/// The successor lacks the raised clock, and the clocks differ by more than the failover takes.
 #[test]
 fn feed_keeps_the_order_of_writes_to_two_rows_across_a_failover_of_their_partition() {
     let (mut simulation, [order, shipment]) = create_order_and_shipment(16);
@@ -269,64 +237,44 @@ fn feed_keeps_the_order_of_writes_to_two_rows_across_a_failover_of_their_partiti
 }
 
 #[test]
-fn recovered_write_of_a_silent_home_delays_only_the_tables_of_feeds_and_for_a_limited_time() {
+fn recovered_write_of_a_silent_home_delays_no_write_of_another_row() {
     let (mut simulation, [order, shipment]) = create_order_and_shipment(17);
     commit_first_addition(&mut simulation, &order);
     replace_primary_of_participant(&mut simulation);
-    let (start_time, ticket) = (simulation.get_time(), simulation.start_transaction(2, &shipment));
-    let mut other = Transaction::new();
-    other.put(("carts", &simulation.find_key(PARTICIPANT)), &Row::new());
-    simulation.execute(3, &other).unwrap();
+    let start_time = simulation.get_time();
+    simulation.execute(2, &shipment).unwrap();
     assert!(simulation.get_time() - start_time < to_millis(200));
-    simulation.wait_for_transaction(ticket).unwrap();
-    assert!(simulation.get_time() - start_time < to_millis(2500));
     assert_order_precedes_shipment(&mut simulation);
 }
 
 #[test]
-fn commit_far_above_its_vote_is_reported_only_once_its_participant_has_logged_it() {
+fn feed_keeps_the_order_after_a_commit_of_a_home_whose_clock_is_an_hour_ahead() {
     let (mut simulation, [order, shipment]) = create_order_and_shipment(18);
     intercept(&mut simulation, Verdict::Drop, is_commit_or_fast_clock);
     simulation.set_wall_clock_offset(simulation.find_primary(HOME).unwrap(), 3_600_000_000);
-    let ticket = simulation.start_transaction(1, &order);
-    simulation.run_for(to_millis(40));
-    assert!(!simulation.has_reply(ticket), "the commit was reported early");
-    simulation.clear_filter();
-    simulation.wait_for_transaction(ticket).unwrap();
+    simulation.execute(1, &order).unwrap();
     replace_primary_of_participant(&mut simulation);
     simulation.execute(2, &shipment).unwrap();
     assert_order_precedes_shipment(&mut simulation);
 }
 
 /// Commits a deposit whose messages to [`PARTICIPANT`] are lost, and replaces the primary of [`HOME`] if
-/// `is_home_killed`. One client then reads the deposit at the home, and another adds after that read. Requests to
-/// raise a clock arrive after `link_delay`, or after the addition if the read is answered sooner.
-fn check_order_after_read(seed: u64, is_home_killed: bool, link_delay: Duration) {
+/// `is_home_killed`. One client then reads the deposit at the home, and another adds after that read.
+fn check_order_after_read(seed: u64, is_home_killed: bool) {
     let (mut simulation, first) = create_feed_cluster(create_options(seed));
     isolate_participant_from_fast_clocks(&mut simulation);
     simulation.start_transaction(1, &first);
     simulation.run_for(to_millis(2));
-    simulation.set_filter(|message| match message.body {
-        Body::Peer(PeerMessage::Ping(_) | PeerMessage::Pong(_)) => Verdict::Deliver,
-        _ if !is_to_slow_group(message) => Verdict::Deliver,
-        Body::Peer(PeerMessage::RaiseClock(_)) => Verdict::Hold,
-        _ => Verdict::Drop,
-    });
+    let start_time = simulation.get_time();
     if is_home_killed {
         let old_primary = simulation.find_primary(HOME).unwrap();
         simulation.kill_server(old_primary);
         wait_for_new_primary(&mut simulation, HOME, old_primary);
     }
     let read = create_read(&simulation, &[HOME]);
-    let read_ticket = simulation.start_transaction(3, &read);
-    if !simulation.run_until(link_delay, |simulation| simulation.has_reply(read_ticket)) {
-        intercept(&mut simulation, Verdict::Drop, is_commit_or_fast_clock);
-        simulation.release_held_messages();
-        let is_answered =
-            simulation.run_until(to_millis(5), |simulation| simulation.has_reply(read_ticket));
-        assert!(is_answered, "the hold has outlasted the confirmations");
-    }
-    assert_eq!(decode_balances(&read, &simulation.wait_for_transaction(read_ticket).unwrap()), [4]);
+    assert_eq!(decode_balances(&read, &simulation.execute(3, &read).unwrap()), [4]);
+    let pause = simulation.get_time() - start_time;
+    assert!(pause < to_millis(20), "the home has waited for its participant for {pause:?}");
     let second = start_second_addition(&mut simulation);
     simulation.wait_for_transaction(second).unwrap();
     assert_feed_order(&mut simulation);
@@ -334,48 +282,12 @@ fn check_order_after_read(seed: u64, is_home_killed: bool, link_delay: Duration)
 
 #[test]
 fn feed_keeps_the_order_after_a_read_from_a_new_primary_of_the_home() {
-    check_order_after_read(19, true, to_millis(100));
+    check_order_after_read(19, true);
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the feed inverts the additions")]
 fn feed_keeps_the_order_after_a_read_from_a_home_that_cannot_reach_the_participant() {
-    check_order_after_read(20, false, to_millis(2000));
-}
-
-/// Returns for how long the death of its primary stops [`HOME`], whose decision has an unacknowledged `Commit`.
-/// `select_silent_servers` gets the primary and the replicas of [`PARTICIPANT`].
-fn measure_failover_with_pending_decision(
-    select_silent_servers: fn(ServerId, [ServerId; 3]) -> Vec<ServerId>,
-) -> Duration {
-    let (mut simulation, first) = create_feed_cluster(create_options(21));
-    intercept(&mut simulation, Verdict::Drop, is_commit_or_fast_clock);
-    simulation.execute(1, &first).unwrap();
-    let primary = simulation.find_primary(PARTICIPANT).unwrap();
-    let silent_servers = select_silent_servers(primary, simulation.get_members(PARTICIPANT));
-    intercept(&mut simulation, Verdict::Drop, move |message| {
-        matches!(message.body, Body::Peer(PeerMessage::ClockRaised(_)))
-            && silent_servers.iter().any(|&server| message.source == server.into())
-    });
-    let (start_time, old_primary) = (simulation.get_time(), simulation.find_primary(HOME).unwrap());
-    simulation.kill_server(old_primary);
-    let new_primary = wait_for_new_primary(&mut simulation, HOME, old_primary);
-    simulation.execute(2, &create_deposit(&simulation, &[HOME])).unwrap();
-    assert_eq!(simulation.find_primary(HOME), Some(new_primary));
-    simulation.get_time() - start_time
-}
-
-#[test]
-fn new_primary_of_the_home_awaits_only_the_primary_of_a_participant_and_for_a_limited_time() {
-    let usual_pause = measure_failover_with_pending_decision(|_, _| Vec::new());
-    let follower_pause = measure_failover_with_pending_decision(|primary, replicas| {
-        replicas.into_iter().filter(|&server| server != primary).collect()
-    });
-    let primary_pause = measure_failover_with_pending_decision(|primary, _| vec![primary]);
-    let context = format!("pauses: {usual_pause:?}, {follower_pause:?}, {primary_pause:?}");
-    assert!(usual_pause.max(follower_pause) < to_millis(20), "{context}");
-    assert!((to_millis(200)..to_millis(250)).contains(&primary_pause), "{context}");
+    check_order_after_read(20, false);
 }
 
 #[test]

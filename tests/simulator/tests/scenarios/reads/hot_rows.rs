@@ -1,4 +1,4 @@
-//! Reads of rows that always have unequal pending additions hold no checkout back (R27, R29, R30).
+//! Reads of rows that always have unequal pending additions hold no checkout back (R77).
 
 use std::time::Duration;
 
@@ -7,9 +7,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
-use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, Row, Scan, Transaction};
-use stampede_sim::{Body, Message, Options, Simulation, Verdict};
+use stampede_sim::{Options, Simulation};
 
 use super::{create_read, decode_balances, start_read};
 use crate::majority::assert_for_most_seeds;
@@ -113,18 +112,13 @@ fn snapshot_reads_delay_no_transfer_under_clock_skew() {
 }
 
 #[test]
-fn equal_reads_share_only_a_cut_that_closes_after_their_arrival() {
+fn equal_reads_share_only_a_fetch_that_began_after_their_arrival() {
     let mut simulation = create_accounts(create_skewed_options(10));
     run_transfers(&mut simulation, Some(Consistency::Strict));
     let read = create_read(&simulation, &[HOME, PARTICIPANT]);
     let commit = simulation.execute(0, &read).unwrap();
     let mut min_balance = decode_balances(&read, &commit)[1];
     let deposit = create_deposit(&simulation, &[PARTICIPANT]);
-    // The participant exposes commits above a cut before the home has certified it.
-    let primaries = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
-    assert_ne!(primaries[0], primaries[1]);
-    let late_server = simulation.list_servers().into_iter().find(|id| !primaries.contains(id));
-    simulation.delay_link(late_server.unwrap(), primaries[0], Duration::from_micros(1500));
     let (mut deposit_tickets, mut reads) = (Vec::new(), Vec::new());
     let initial_join_count = simulation.count_marks("read joined equal read");
     for _ in 0..2000 {
@@ -143,7 +137,7 @@ fn equal_reads_share_only_a_cut_that_closes_after_their_arrival() {
 }
 
 #[test]
-fn cuts_continue_without_a_dead_server() {
+fn reads_delay_no_transfer_beside_a_dead_server() {
     let mut simulation = create_accounts(Options::new(4, 3));
     simulation.cut_power(ServerId(2));
     assert_commits_continue(&mut simulation, 0);
@@ -151,27 +145,6 @@ fn cuts_continue_without_a_dead_server() {
     let latencies = run_transfers(&mut simulation, Some(Consistency::Strict));
     assert!(latencies.transfer < to_millis(10) && latencies.read < to_millis(25), "{latencies:?}");
     assert_eq!(simulation.count_marks("read resorted to locks"), 0);
-}
-
-#[test]
-fn cuts_recover_after_notices_that_are_a_hundred_cuts_late() {
-    let mut simulation = create_accounts(Options::new(9, 3));
-    intercept(&mut simulation, Verdict::Hold, |message| {
-        is_cut_notice(message)
-            && [message.source, message.destination] == [1, 2].map(|id| ServerId(id).into())
-    });
-    run_transfers(&mut simulation, Some(Consistency::Strict));
-    let held_count = simulation.count_held_messages();
-    let notice_count = intercept(&mut simulation, Verdict::Deliver, is_cut_notice);
-    simulation.release_held_messages();
-    assert!(!simulation.run_until(to_millis(1000), |_| notice_count.get() > 10 * held_count));
-    let locking_count = simulation.count_marks("read resorted to locks");
-    run_transfers(&mut simulation, Some(Consistency::Strict));
-    assert_eq!(simulation.count_marks("read resorted to locks"), locking_count);
-}
-
-fn is_cut_notice(message: &Message) -> bool {
-    matches!(message.body, Body::Peer(PeerMessage::Cut(_)))
 }
 
 /// Returns the number of repeated reads, and the refused transfers and reads of a run without reads and one with.
@@ -185,7 +158,7 @@ fn saturate_worker(seed: u64, cost_us: u64) -> (u64, [[usize; 2]; 2]) {
 }
 
 #[test]
-fn cuts_succeed_beside_a_saturated_worker() {
+fn reads_succeed_beside_a_saturated_worker() {
     for cost_us in [450, 600, 750, 900] {
         let disturbed_runs = Vec::from_iter((8..13).filter_map(|seed| {
             let (count, refusal_counts) = saturate_worker(seed, cost_us);
@@ -224,16 +197,14 @@ fn worker_with_a_commit_cost_of_900_us_refuses_no_request() {
 }
 
 #[test]
-fn paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most() {
-    for delay in [None, Some(to_millis(1)), Some(to_millis(50))] {
-        check_latencies_beside_bystander(7, delay).unwrap();
+fn paused_or_slow_server_without_the_rows_delays_neither_transfers_nor_reads() {
+    for delay in [None, Some(to_millis(1)), Some(to_millis(5)), Some(to_millis(50))] {
+        (7..10).for_each(|seed| check_latencies_beside_bystander(seed, delay));
     }
-    // Only this delay is close to the period, so that the server is in time for some cuts.
-    assert_for_most_seeds(7..20, |seed| check_latencies_beside_bystander(seed, Some(to_millis(5))));
 }
 
 /// Compares the latencies before and after a server without the rows gets `delay`, or else is paused.
-fn check_latencies_beside_bystander(seed: u64, delay: Option<Duration>) -> Result<(), String> {
+fn check_latencies_beside_bystander(seed: u64, delay: Option<Duration>) {
     let mut simulation = create_accounts(Options::new(seed, 4));
     let (servers, bystander) = ([1, 2, 3].map(ServerId), ServerId(4));
     for partition in simulation.list_partitions() {
@@ -252,17 +223,12 @@ fn check_latencies_beside_bystander(seed: u64, delay: Option<Duration>) -> Resul
     let disturbed = run_transfers(&mut simulation, Some(Consistency::Strict));
     let context = format!("seed={seed}, delay={delay:?}: {healthy:?} became {disturbed:?}");
     assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{context}");
-    let is_within = |max_rise_us, max_read_ms| {
-        disturbed.transfer < healthy.transfer + Duration::from_micros(max_rise_us)
-            && disturbed.read < to_millis(max_read_ms)
-    };
-    // No seed adds a whole period.
-    assert!(is_within(4200, 50), "{context}");
-    is_within(2500, 25).then_some(()).ok_or(context)
+    assert!(disturbed.transfer < healthy.transfer + to_millis(1), "{context}");
+    assert!(disturbed.read < healthy.read + to_millis(2), "{context}");
 }
 
 #[test]
-fn cuts_of_64_servers_with_a_round_trip_of_4_ms_delay_transfers_by_less_than_a_round_trip() {
+fn reads_among_64_servers_with_a_round_trip_of_4_ms_delay_transfers_by_less_than_a_round_trip() {
     let mut options = Options { worker_counts: vec![1; 64], ..Options::new(8, 64) };
     (options.network.latency, options.network.jitter) = (to_millis(1), to_millis(2));
     let mut simulation = create_accounts(options);
@@ -283,12 +249,10 @@ fn create_large_congested_cluster(jitter: Duration) -> Simulation {
 }
 
 #[test]
-fn reads_take_no_locks_while_the_notices_of_many_servers_queue() {
+fn reads_take_no_locks_while_the_packets_of_many_servers_queue() {
     let mut simulation = create_large_congested_cluster(to_millis(20));
-    run_transfers(&mut simulation, Some(Consistency::Strict));
-    let locking_count = simulation.count_marks("read resorted to locks");
     let latencies = run_transfers(&mut simulation, Some(Consistency::Strict));
-    assert_eq!(simulation.count_marks("read resorted to locks"), locking_count, "{latencies:?}");
+    assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{latencies:?}");
 }
 
 #[test]
@@ -321,26 +285,23 @@ fn scans_find_a_moving_row_exactly_once() {
 }
 
 #[test]
-fn reads_take_no_locks_while_turns_are_longer_than_half_a_period() {
-    for (turn_ms, max_first_count, max_median_count) in [(3, 45, 45), (6, 55, 50)] {
-        let mut counts = Vec::from_iter((8..17).map(|seed| {
-            let mut options = Options::new(seed, 3);
-            options.cpu.turn_cost = to_millis(turn_ms);
-            let mut simulation = create_accounts(options);
-            run_transfers(&mut simulation, None);
-            let [initial_count, final_count] = [(); 2].map(|()| {
-                run_transfers(&mut simulation, Some(Consistency::Strict));
-                simulation.count_marks("read repeated")
-            });
-            let context = format!("seed={seed}, turn_ms={turn_ms}: {initial_count} repeated reads");
-            // Only the reads before the first cut are repeated. One starts every 800 us, for up to 12 turns.
-            assert!(initial_count <= 15 * turn_ms, "{context}");
-            assert_eq!(final_count, initial_count, "{context}, and later ones");
-            assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{context}");
-            initial_count
-        }));
-        assert!(counts[0] <= max_first_count, "turn_ms={turn_ms}: {counts:?} repeated reads");
-        counts.sort_unstable();
-        assert!(counts[4] <= max_median_count, "turn_ms={turn_ms}: {counts:?} repeated reads");
+fn reads_neither_repeat_nor_take_locks_while_turns_are_long() {
+    for (seed, turn_ms) in [(8, 3), (9, 6)] {
+        let mut options = Options::new(seed, 3);
+        options.cpu.turn_cost = to_millis(turn_ms);
+        let mut simulation = create_accounts(options);
+        run_transfers(&mut simulation, Some(Consistency::Strict));
+        for mark in ["read repeated", "read resorted to locks"] {
+            assert_eq!(simulation.count_marks(mark), 0, "turn_ms={turn_ms}: {mark}");
+        }
     }
+}
+
+#[test]
+fn stale_reads_of_busy_partitions_see_whole_transfers() {
+    let mut simulation = create_accounts(create_skewed_options(11));
+    let latencies = run_transfers(&mut simulation, Some(Consistency::Stale));
+    assert!(latencies.read < to_millis(10), "{latencies:?}");
+    assert!(simulation.count_marks("stale read lowered its timestamp") > 100);
+    assert_eq!(simulation.count_marks("read resorted to locks"), 0);
 }

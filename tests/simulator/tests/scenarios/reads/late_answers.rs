@@ -3,14 +3,13 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use stampede_protocol::commit::{CommitBody, ReadMessage};
-use stampede_protocol::cut::CutStep;
+use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, Transaction};
-use stampede_sim::{Body, Message, Node, Options, Simulation, Ticket, Verdict};
+use stampede_sim::{Message, Node, Options, Simulation, Ticket, Verdict};
 
-use super::{create_read, decode_balances, start_read};
+use super::{create_read, decode_balances, is_read_request, start_read};
 use crate::support::*;
 
 /// Returns a cluster in which one deposit to `HOME` and `PARTICIPANT` has committed, and a read of both.
@@ -24,10 +23,6 @@ fn create_accounts(server_count: usize) -> (Simulation, Transaction) {
 
 fn is_commit(message: &Message) -> bool {
     matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
-}
-
-fn is_read_request(message: &Message) -> bool {
-    matches!(get_commit_body(message), Some(CommitBody::Read(ReadMessage::Request { .. })))
 }
 
 #[track_caller]
@@ -161,68 +156,41 @@ fn reads_that_wait_for_a_stalled_intent_neither_delay_writes_nor_cause_a_retry_s
     assert_eq!(simulation.count_marks("read resorted to locks"), 0);
 }
 
-/// Returns 12 servers on a slow network, whose reads meet busy rows while no cut is certified.
-fn create_cluster_with_failing_cuts() -> (Simulation, Transaction) {
+#[test]
+fn read_among_many_servers_ends_promptly_beside_failed_links_and_moving_primaries() {
     let mut options = Options { worker_counts: vec![1; 12], ..Options::new(9, 12) };
     options.network.latency = to_millis(10);
     let mut simulation = create_cluster(options);
-    intercept(
-        &mut simulation,
-        Verdict::Drop,
-        |message| matches!(&message.body, Body::Peer(PeerMessage::Cut(notice)) if matches!(notice.step, CutStep::Sealed(_))),
-    );
     let deposit = create_deposit(&simulation, &[HOME, PARTICIPANT]);
     simulation.execute(1, &deposit).unwrap();
     let read = create_read(&simulation, &[HOME, PARTICIPANT]);
     simulation.execute(0, &read).unwrap();
-    (simulation, read)
-}
-
-/// Starts a strict `read` amid deposits to its rows.
-fn start_busy_read(simulation: &mut Simulation, read: &Transaction) -> Ticket {
-    let (deposit, mut ticket) = (create_deposit(simulation, &[HOME, PARTICIPANT]), None);
-    for index in 0..30 {
+    let holders = [HOME, PARTICIPANT].map(|partition| simulation.get_members(partition)).concat();
+    let mut others = simulation.list_servers();
+    others.retain(|server| !holders.contains(server));
+    for pair in others.chunks_exact(2) {
+        simulation.set_link_blocked(pair[0], pair[1], true);
+    }
+    let partitions = simulation.list_partitions().into_iter().skip(2);
+    let moves = Vec::from_iter(partitions.map(|id| (id, simulation.get_members(id))));
+    let mut reads = Vec::new();
+    for (index, &(partition, members)) in moves.iter().cycle().take(200).enumerate() {
         simulation.start_transaction(1, &deposit);
+        reads.push((
+            simulation.get_time(),
+            start_read(&mut simulation, 0, &read, Consistency::Strict),
+        ));
+        let target = members[index / moves.len() % 3];
+        simulation.start_planner_request(2, PlannerRequest::Migrate { partition, target });
         simulation.run_for(to_millis(5));
-        if index == 15 {
-            ticket = Some(start_read(simulation, 0, read, Consistency::Strict));
-        }
     }
-    ticket.unwrap()
-}
-
-#[test]
-fn read_among_many_servers_outlasts_twenty_failed_cuts_without_locks() {
-    let (mut simulation, read) = create_cluster_with_failing_cuts();
-    let ticket = start_busy_read(&mut simulation, &read);
-    simulation.run_for(to_millis(1400));
-    assert!(!simulation.has_reply(ticket));
-    simulation.clear_filter();
-    assert_balances(&mut simulation, ticket, &read, 31);
-    assert_eq!(simulation.count_marks("read resorted to locks"), 0);
-}
-
-#[test]
-fn read_among_many_servers_takes_locks_if_no_cut_is_ever_certified() {
-    let (mut simulation, read) = create_cluster_with_failing_cuts();
-    let ticket = start_busy_read(&mut simulation, &read);
-    assert_balances(&mut simulation, ticket, &read, 31);
-    assert_eq!(simulation.count_marks("read resorted to locks"), 1);
-    for index in 0..30 {
-        let (start_time, ticket) = (simulation.get_time(), start_busy_read(&mut simulation, &read));
-        simulation.wait_for_transaction(ticket).unwrap();
+    for (start_time, ticket) in reads {
+        let balances = decode_balances(&read, &simulation.wait_for_transaction(ticket).unwrap());
         let latency = simulation.get_reply_time(ticket) - start_time;
-        assert!(latency < to_millis(1000), "read {index} took {latency:?}");
+        assert!(
+            balances[0] == balances[1] && latency < to_millis(250),
+            "{balances:?}, {latency:?}"
+        );
     }
-}
-
-/// An expected failure: see docs/known-issues.md.
-#[test]
-#[should_panic(expected = "the read took")]
-fn read_among_many_servers_ends_within_a_second_while_cuts_fail() {
-    let (mut simulation, read) = create_cluster_with_failing_cuts();
-    let (start_time, ticket) = (simulation.get_time(), start_busy_read(&mut simulation, &read));
-    simulation.wait_for_transaction(ticket).unwrap();
-    let latency = simulation.get_reply_time(ticket) - start_time;
-    assert!(latency < to_millis(1000), "the read took {latency:?}");
+    assert_eq!(simulation.count_marks("read resorted to locks"), 0);
 }

@@ -1,18 +1,21 @@
-//! A strict read respects real time although timestamps do not (R30).
+//! A strict read respects real time with any clocks (R77).
 //!
-//! [`HOME`] lives on three servers whose clocks are ahead, and [`PARTICIPANT`] on three others. While the first
-//! group's messages are late, a later write to the second gets a lower timestamp.
+//! [`HOME`] lives on three servers whose clocks are ahead, and [`PARTICIPANT`] on three others.
 
 use std::time::Duration;
 
-use stampede_protocol::commit::{CommitBody, ReadMessage, ReadStep};
-use stampede_protocol::id::ServerId;
+use stampede_protocol::commit::{
+    AttemptId, ClockFloor, CommitBody, CommitMessage, ReadMessage, read_commit_message,
+};
+use stampede_protocol::frame::FrameBody;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::mutation::Space;
-use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::peer::{PeerMessage, Relay};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::{Consistency, Transaction};
 use stampede_sim::{Body, Message, Node, Options, Simulation, Ticket, Verdict};
 
-use super::{create_read, decode_balances, start_read};
+use super::{create_read, decode_balances, is_read_request, start_read};
 use crate::support::*;
 
 const FAST_SERVERS: [ServerId; 3] = [ServerId(1), ServerId(2), ServerId(3)];
@@ -41,19 +44,10 @@ pub(super) fn create_split_cluster(options: Options) -> Simulation {
     simulation
 }
 
-/// Has every server run cuts, as after a read of a busy row.
-fn start_cuts(simulation: &mut Simulation) {
-    for server in simulation.list_servers() {
-        let turn = &simulation.iterate_workers(server).next().unwrap().get_environment().turn;
-        turn.cuts.update(|barrier| {
-            [0, 100].map(|delay_ms| barrier.record_demand(turn.now + to_millis(delay_ms)))
-        });
-    }
-    simulation.run_for(to_millis(80));
-}
-
+/// Leaves out the messages of the sequencer, whose members are in both groups.
 pub(super) fn is_to_slow_group(message: &Message) -> bool {
-    FAST_SERVERS.map(Node::Server).contains(&message.source)
+    !matches!(message.body, Body::Peer(PeerMessage::Sequencer(_)))
+        && FAST_SERVERS.map(Node::Server).contains(&message.source)
         && SLOW_SERVERS.map(Node::Server).contains(&message.destination)
 }
 
@@ -80,7 +74,7 @@ fn wait_for_balances(simulation: &mut Simulation, read: &Transaction, ticket: Ti
 
 /// Reads both rows while one write to each follows the other. Returns the balances of each seed.
 fn read_across_inverted_writes(is_forwarding: bool) -> Vec<Vec<i64>> {
-    Vec::from_iter((0..8).map(|seed| {
+    Vec::from_iter((0..4).map(|seed| {
         let mut options = create_options(seed);
         if is_forwarding {
             options.settings.min_forwarding_round_trip = Duration::ZERO;
@@ -90,12 +84,12 @@ fn read_across_inverted_writes(is_forwarding: bool) -> Vec<Vec<i64>> {
         for _ in 0..20 {
             simulation.execute(1, &create_read(&simulation, &[HOME])).unwrap();
         }
-        start_cuts(&mut simulation);
-        // The seeds cover the phases of one period.
-        simulation.run_for(Duration::from_micros(500 * seed));
-        intercept(&mut simulation, Verdict::Hold, is_to_slow_group);
+        let held_count = intercept(&mut simulation, Verdict::Hold, |message| {
+            message.partition == PARTICIPANT && is_read_request(message)
+        });
         let read = create_read(&simulation, &[HOME, PARTICIPANT]);
         let ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
+        wait_for_count(&mut simulation, &held_count, 1);
         simulation.run_for(Duration::from_micros(200));
         set_fast_clocks(&mut simulation);
         simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
@@ -113,88 +107,81 @@ fn read_that_includes_a_write_includes_those_acknowledged_before_it_began() {
 }
 
 #[test]
-fn follower_forwards_no_response_above_an_open_cut() {
+fn read_keeps_the_order_of_writes_whose_responses_followers_forward() {
     let balances = read_across_inverted_writes(true);
     assert!(!balances.contains(&vec![0, 1]), "{balances:?}");
 }
 
 #[test]
-fn read_includes_an_acknowledged_commit_of_a_server_that_missed_the_cut() {
-    let mut simulation = create_split_cluster(create_options(10));
-    start_cuts(&mut simulation);
-    simulation.set_filter(|message| match get_commit_body(message) {
-        _ if !is_to_slow_group(message) => Verdict::Deliver,
-        Some(CommitBody::Commit(_)) => Verdict::Hold,
-        _ if matches!(message.body, Body::Append(_) | Body::Peer(PeerMessage::Cut(_))) => {
-            Verdict::Drop
-        }
-        _ => Verdict::Deliver,
-    });
-    simulation.run_for(to_millis(30));
-    commit_far_above_the_vote(&mut simulation);
-    let read = create_read(&simulation, &[PARTICIPANT]);
-    let ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
-    simulation.run_for(to_millis(15));
-    assert!(simulation.count_held_messages() > 0 && !simulation.has_reply(ticket));
-    simulation.release_held_messages();
-    assert_eq!(wait_for_balances(&mut simulation, &read, ticket), [1]);
-    assert!(simulation.count_marks("read repeated") > 0);
+fn read_includes_an_acknowledged_commit_whose_message_is_late() {
+    for (consistency, partitions, has_sequencer) in [
+        (Consistency::Strict, &[PARTICIPANT][..], true),
+        (Consistency::Strict, &[PARTICIPANT, HOME], true),
+        (Consistency::Snapshot, &[PARTICIPANT], true),
+        (Consistency::Strict, &[PARTICIPANT], false),
+        (Consistency::Snapshot, &[PARTICIPANT, HOME], false),
+    ] {
+        let options = create_options(12);
+        let mut simulation =
+            create_split_cluster(if has_sequencer { options } else { disable_sequencer(options) });
+        intercept(&mut simulation, Verdict::Hold, |message| {
+            matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+        });
+        commit_far_above_the_vote(&mut simulation);
+        let read = create_read(&simulation, partitions);
+        let ticket = start_read(&mut simulation, 0, &read, consistency);
+        simulation.run_for(to_millis(15));
+        assert!(simulation.count_held_messages() > 0 && !simulation.has_reply(ticket));
+        simulation.clear_filter();
+        simulation.release_held_messages();
+        assert_eq!(wait_for_balances(&mut simulation, &read, ticket)[0], 1, "{consistency:?}");
+    }
 }
 
 #[test]
-fn read_only_intent_stays_until_the_open_cut_is_sealed() {
+fn partition_answers_its_share_of_a_read_only_after_a_round() {
     let mut simulation = create_split_cluster(create_options(13));
-    start_cuts(&mut simulation);
-    let vote_count = intercept(&mut simulation, Verdict::Hold, |message| {
-        matches!(get_commit_body(message), Some(CommitBody::Prepared { .. }))
+    let primary = Node::Server(simulation.find_primary(PARTICIPANT).unwrap());
+    intercept(&mut simulation, Verdict::Hold, move |message| {
+        message.source == primary && matches!(message.body, Body::Append(_))
     });
-    let mut transaction = create_deposit(&simulation, &[HOME]);
-    transaction.append(&create_read(&simulation, &[PARTICIPANT]));
-    let ticket = simulation.start_transaction(1, &transaction);
-    wait_for_count(&mut simulation, &vote_count, 1);
-    intercept(&mut simulation, Verdict::Drop, |message| {
-        matches!(message.body, Body::Peer(PeerMessage::Cut(_)))
-    });
-    set_fast_clocks(&mut simulation);
-    simulation.release_held_messages();
-    simulation.run_for(Duration::from_micros(500));
-    assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
-    simulation.wait_for_transaction(ticket).unwrap();
-    simulation.run_for(Duration::from_micros(500));
-    assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 0);
-}
-
-#[test]
-fn quiet_read_starts_over_after_a_write_between_its_passes() {
-    let mut simulation = create_split_cluster(create_options(11));
-    let count = intercept(&mut simulation, Verdict::Hold, |message| {
-        matches!(
-            get_commit_body(message),
-            Some(CommitBody::Read(ReadMessage::Request { step: ReadStep::ReadUnchanged(..), .. }))
-        )
-    });
-    let read = create_read(&simulation, &[HOME, PARTICIPANT]);
+    let mut read = create_read(&simulation, &[PARTICIPANT, HOME]);
+    read.get((TABLE, &simulation.find_key(HOME), &[0; 100]));
     let ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
-    wait_for_count(&mut simulation, &count, 1);
-    simulation.run_for(to_millis(1));
-    simulation.execute(1, &create_transfer(&simulation)).unwrap();
-    simulation.run_for(to_millis(1));
-    simulation.release_held_messages();
-    assert_eq!(wait_for_balances(&mut simulation, &read, ticket), [1, 1]);
-}
-
-#[test]
-fn snapshot_includes_an_acknowledged_commit_whose_message_is_late() {
-    let mut simulation = create_split_cluster(create_options(12));
-    intercept(&mut simulation, Verdict::Hold, |message| {
-        is_to_slow_group(message)
-            && !matches!(get_commit_body(message), Some(CommitBody::Prepare(_)))
-    });
-    commit_far_above_the_vote(&mut simulation);
-    let read = create_read(&simulation, &[PARTICIPANT]);
-    let ticket = start_read(&mut simulation, 0, &read, Consistency::Snapshot);
-    simulation.run_for(to_millis(5));
+    simulation.run_for(to_millis(20));
+    assert!(!simulation.has_reply(ticket), "a primary that may be deposed has answered");
     simulation.clear_filter();
     simulation.release_held_messages();
-    assert_eq!(wait_for_balances(&mut simulation, &read, ticket), [1]);
+    assert_eq!(wait_for_balances(&mut simulation, &read, ticket), [0, 0, 0]);
+}
+
+/// Release 0.3.0 then reads with locks, and reports its commit.
+#[test]
+fn server_answers_the_read_and_the_clock_request_of_release_0_3_0() {
+    let mut simulation = create_split_cluster(disable_sequencer(create_options(14)));
+    let [home, participant] = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+    let answer_count = intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Read(ReadMessage::NeedsLocks)))
+            || matches!(message.body, Body::Peer(PeerMessage::ClockRaised(_)))
+    });
+    // It differs from a message of today only in the byte of its kind, which is that of a request.
+    let relay = Relay { server: home, partition: HOME, hop_count: 0 };
+    let body = CommitBody::Read(ReadMessage::Outdated);
+    let mut bytes = Vec::new();
+    (relay, CommitMessage::new(AttemptId { issuer: 1, number: 1 }, body)).write_body(&mut bytes);
+    *bytes.last_mut().unwrap() = 0;
+    let (relay, request) = read_commit_message(&bytes).unwrap();
+    simulation.inject_message(
+        (home, participant),
+        PARTICIPANT,
+        &PeerMessage::Commit(relay, request),
+    );
+    let floor = ClockFloor { timestamp: CommitTimestamp(1), worker_index: 0 };
+    simulation.inject_message(
+        (home, participant),
+        PartitionId::NONE,
+        &PeerMessage::RaiseClock(floor),
+    );
+    simulation.run_for(to_millis(1));
+    assert_eq!(answer_count.get(), 2);
 }

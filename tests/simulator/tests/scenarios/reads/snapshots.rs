@@ -1,18 +1,13 @@
-//! A read at a timestamp finds the rows and ranges of that timestamp, whatever happens meanwhile (R26, R27, R29).
+//! A read at a timestamp finds the rows and ranges of that timestamp, whatever happens meanwhile (R26, R77).
 
-use std::cell::Cell;
-use std::rc::Rc;
-
-use stampede_protocol::commit::{CommitBody, CommitMessage, ReadMessage, ReadStep};
+use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
-use stampede_protocol::id::Epoch;
-use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, OperationResult, Row, Scan, Transaction};
-use stampede_sim::{Body, FAILOVER_LIMIT, Simulation, Ticket, Verdict};
+use stampede_sim::{Simulation, Ticket, Verdict};
 
 use super::real_time::{create_options, create_split_cluster};
-use super::timestamp_order::{create_skewed_cluster, spreads_fast_clock};
-use super::{create_read, decode_balances, start_read};
+use super::timestamp_order::create_skewed_cluster;
+use super::{create_read, decode_balances, is_read_request, start_read};
 use crate::support::*;
 
 const LEASE_TABLE: &str = "leases";
@@ -28,17 +23,10 @@ fn create_home_read(
     read
 }
 
-/// Starts a snapshot `read` whose home is [`HOME`], and holds its second request to [`PARTICIPANT`].
+/// Starts a snapshot `read` whose home is [`HOME`], and holds its request to [`PARTICIPANT`].
 fn start_delayed_snapshot(simulation: &mut Simulation, read: &Transaction) -> Ticket {
     let count = intercept(simulation, Verdict::Hold, |message| {
-        message.partition == PARTICIPANT
-            && matches!(
-                get_commit_body(message),
-                Some(CommitBody::Read(ReadMessage::Request {
-                    step: ReadStep::ReadSnapshot(..),
-                    ..
-                }))
-            )
+        message.partition == PARTICIPANT && is_read_request(message)
     });
     let ticket = start_read(simulation, 0, read, Consistency::Snapshot);
     wait_for_count(simulation, &count, 1);
@@ -164,34 +152,23 @@ fn snapshot_includes_the_write_of_a_partition_with_a_fast_clock() {
     assert_eq!(decode_balances(&read, &simulation.wait_for_transaction(ticket).unwrap()), [0, 1]);
 }
 
-/// The test replaces the answer to a probe by that of a deposed primary, whose epoch and clock are lower.
 #[test]
-fn snapshot_starts_over_after_the_probe_of_a_deposed_primary() {
-    let mut simulation = create_skewed_cluster(create_options(7));
-    simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
-    let answer = Rc::new(Cell::new(None));
-    let captured = Rc::clone(&answer);
-    simulation.set_filter(move |message| {
-        if let Body::Peer(PeerMessage::Commit(relay, commit)) = &message.body
-            && let CommitBody::Read(ReadMessage::Probed { epoch, .. }) = commit.body
-            && captured.get().is_none()
-        {
-            captured.set(Some((*relay, commit.attempt, epoch)));
-            return Verdict::Drop;
-        }
-        if spreads_fast_clock(message) { Verdict::Drop } else { Verdict::Deliver }
+fn read_starts_over_if_a_new_primary_lacks_the_history_of_its_timestamp() {
+    let mut simulation = create_split_cluster(create_options(7));
+    let read = create_home_read(&simulation, |read| {
+        read.append(&create_read(&simulation, &[PARTICIPANT]))
     });
-    let read = create_read(&simulation, &[PARTICIPANT, HOME]);
-    let ticket = start_read(&mut simulation, 0, &read, Consistency::Snapshot);
-    assert!(simulation.run_until(FAILOVER_LIMIT, |_| answer.get().is_some()));
-    let (relay, attempt, epoch) = answer.get().unwrap();
-    let body = CommitBody::Read(ReadMessage::Probed { epoch: Epoch(epoch.0 - 1), is_quiet: true });
-    let message = PeerMessage::Commit(relay, CommitMessage::new(attempt, body));
-    simulation.inject_message(
-        (relay.server, simulation.find_primary(PARTICIPANT).unwrap()),
-        PARTICIPANT,
-        &message,
-    );
-    assert_eq!(decode_balances(&read, &simulation.wait_for_transaction(ticket).unwrap()), [0, 1]);
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        message.partition == PARTICIPANT && is_read_request(message)
+    });
+    let ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
+    simulation.run_for(to_millis(1));
+    simulation.execute(1, &create_transfer(&simulation)).unwrap();
+    simulation.run_for(to_millis(1));
+    let primary = simulation.find_primary(PARTICIPANT).unwrap();
+    let successor = simulation.get_members(PARTICIPANT).into_iter().find(|&id| id != primary);
+    simulation.migrate(PARTICIPANT, successor.unwrap());
+    let results = finish_read(&mut simulation, &read, ticket);
+    assert_eq!(Vec::from_iter(results[..2].iter().map(get_balance)), [1, 1]);
     assert_eq!(simulation.count_marks("read repeated"), 1);
 }

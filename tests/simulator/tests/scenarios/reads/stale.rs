@@ -3,8 +3,9 @@
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, Row, Transaction};
-use stampede_sim::{DiskDamage, Node, Simulation, Verdict};
+use stampede_sim::{Body, DiskDamage, Node, Simulation, Verdict};
 
 use super::real_time::{create_options, create_split_cluster};
 use super::{create_read, decode_balances, start_read};
@@ -177,13 +178,37 @@ fn followers_serve_a_busy_row_while_any_number_of_additions_pass_a_pending_one()
 }
 
 #[test]
+fn stale_read_of_two_partitions_passes_a_pending_write_and_is_recent_after_an_idle_time() {
+    let mut simulation = create_connected_cluster(7);
+    let deposit = create_deposit(&simulation, &[PARTICIPANT]);
+    let mut read = create_read(&simulation, &[HOME, PARTICIPANT]);
+    read.get((TABLE, &simulation.find_key(HOME), &[0; 100]));
+    let read_balances = |simulation: &mut Simulation| {
+        let (start, ticket) =
+            (simulation.get_time(), start_read(simulation, 3, &read, Consistency::Stale));
+        let balances = decode_balances(&read, &simulation.wait_for_transaction(ticket).unwrap());
+        assert!(simulation.get_time() - start < to_millis(5), "the read has waited");
+        [balances[0], balances[1]]
+    };
+    // The home has not fetched since the deposit.
+    simulation.execute(1, &deposit).unwrap();
+    simulation.run_for(to_millis(150));
+    assert_eq!(read_balances(&mut simulation), [0, 1]);
+    stall_addition(&mut simulation);
+    simulation.run_for(to_millis(150));
+    assert_eq!(read_balances(&mut simulation), [0, 1]);
+}
+
+#[test]
 fn follower_returns_neither_uncommitted_nor_overdue_rows() {
     let mut simulation = create_connected_cluster(4);
     let (key, mut put) = (simulation.find_key(PARTICIPANT), Transaction::new());
     put.put((TABLE, &key), &Row::new().with(FIELD, 7)).set_ttl(to_millis(900));
     let primary = Node::Server(simulation.find_primary(PARTICIPANT).unwrap());
     intercept(&mut simulation, Verdict::Drop, move |message| {
-        message.destination == primary && matches!(message.source, Node::Server(_))
+        message.destination == primary
+            && matches!(message.source, Node::Server(_))
+            && !matches!(message.body, Body::Peer(PeerMessage::Sequencer(_)))
     });
     let ticket = simulation.start_transaction(1, &put);
     simulation.run_for(to_millis(5));

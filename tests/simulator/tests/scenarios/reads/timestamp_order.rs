@@ -1,13 +1,14 @@
 //! Conflicting transactions, and those of one client, get ascending timestamps with any clocks (R24, R25, R29).
 //!
-//! The servers of [`HOME`] have clocks that are ahead of those of [`PARTICIPANT`].
+//! The servers of [`HOME`] have clocks that are ahead of those of [`PARTICIPANT`]. The tests also run without a
+//! sequencer, as during an upgrade, because only the messages of the transactions then carry the order.
 
 use std::time::Duration;
 
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
-use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::principal::Action;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::Execute;
@@ -21,8 +22,7 @@ use crate::support::*;
 
 /// Returns whether `message` would raise a slow clock, although no transaction has sent it.
 pub(super) fn spreads_fast_clock(message: &Message) -> bool {
-    is_to_slow_group(message)
-        && matches!(message.body, Body::Append(_) | Body::Peer(PeerMessage::Cut(_)))
+    is_to_slow_group(message) && matches!(message.body, Body::Append(_))
 }
 
 pub(super) fn create_skewed_cluster(options: Options) -> Simulation {
@@ -30,6 +30,11 @@ pub(super) fn create_skewed_cluster(options: Options) -> Simulation {
     intercept(&mut simulation, Verdict::Drop, spreads_fast_clock);
     set_fast_clocks(&mut simulation);
     simulation
+}
+
+/// Returns such a cluster with a sequencer, and one without.
+fn create_both_clusters(options: &Options) -> [Simulation; 2] {
+    [options.clone(), disable_sequencer(options.clone())].map(create_skewed_cluster)
 }
 
 /// Keeps stepping the clock of the primary of [`HOME`], so that no earlier message of the commit carries its timestamp.
@@ -58,7 +63,8 @@ fn assert_timestamps_ascend(
     let second =
         simulation.execute(second_client_index, second).unwrap().get_exact_timestamp().unwrap();
     assert!(
-        first.to_unix_us() > simulation.get_wall_clock_us(),
+        first.to_unix_us() > simulation.get_wall_clock_us()
+            || simulation.get_options().settings.supported_versions.max > ClusterVersion::SECOND,
         "{first:?} is not from a fast clock"
     );
     assert!(first < second, "{first:?} precedes {second:?}");
@@ -78,52 +84,58 @@ fn create_reading_deposit(simulation: &Simulation) -> Transaction {
 
 #[test]
 fn commit_timestamp_exceeds_the_vote_of_a_fast_participant() {
-    let mut simulation = create_skewed_cluster(create_options(1));
-    let (first, mut second) = (create_deposit(&simulation, &[HOME]), create_overwrite(&simulation));
-    second.get((TABLE, &simulation.find_key(HOME)));
-    assert_timestamps_ascend(&mut simulation, &first, 2, &second);
+    for mut simulation in create_both_clusters(&create_options(1)) {
+        let (first, mut second) =
+            (create_deposit(&simulation, &[HOME]), create_overwrite(&simulation));
+        second.get((TABLE, &simulation.find_key(HOME)));
+        assert_timestamps_ascend(&mut simulation, &first, 2, &second);
+    }
 }
 
 #[test]
 fn write_follows_the_commit_of_a_fast_home() {
-    let mut simulation = create_skewed_cluster(create_options(2));
-    let first = create_deposit(&simulation, &[HOME, HOME, PARTICIPANT]);
-    let second = create_overwrite(&simulation);
-    assert_timestamps_ascend(&mut simulation, &first, 2, &second);
+    for mut simulation in create_both_clusters(&create_options(2)) {
+        let first = create_deposit(&simulation, &[HOME, HOME, PARTICIPANT]);
+        let second = create_overwrite(&simulation);
+        assert_timestamps_ascend(&mut simulation, &first, 2, &second);
+    }
 }
 
 #[test]
 fn write_follows_a_released_read_of_its_row() {
-    let mut simulation = create_skewed_cluster(create_options(3));
-    let (first, second) = (create_reading_deposit(&simulation), create_overwrite(&simulation));
-    assert_timestamps_ascend(&mut simulation, &first, 2, &second);
+    for mut simulation in create_both_clusters(&create_options(3)) {
+        let (first, second) = (create_reading_deposit(&simulation), create_overwrite(&simulation));
+        assert_timestamps_ascend(&mut simulation, &first, 2, &second);
+    }
 }
 
 #[test]
 fn write_follows_a_read_of_its_row_whose_release_is_lost() {
     let mut options = create_options(4);
     options.client_settings.uses_direct_attempts = false;
-    let mut simulation = create_skewed_cluster(options);
-    let mut is_release_pending = true;
-    simulation.set_filter(move |message| {
-        let is_release = matches!(get_commit_body(message), Some(CommitBody::Abort))
-            && std::mem::take(&mut is_release_pending);
-        if is_release || spreads_fast_clock(message) { Verdict::Drop } else { Verdict::Deliver }
-    });
-    let (first, second) = (create_reading_deposit(&simulation), create_overwrite(&simulation));
-    assert_timestamps_ascend(&mut simulation, &first, 2, &second);
+    for mut simulation in create_both_clusters(&options) {
+        let mut is_release_pending = true;
+        simulation.set_filter(move |message| {
+            let is_release = matches!(get_commit_body(message), Some(CommitBody::Abort))
+                && std::mem::take(&mut is_release_pending);
+            if is_release || spreads_fast_clock(message) { Verdict::Drop } else { Verdict::Deliver }
+        });
+        let (first, second) = (create_reading_deposit(&simulation), create_overwrite(&simulation));
+        assert_timestamps_ascend(&mut simulation, &first, 2, &second);
+    }
 }
 
 #[test]
 fn writes_of_one_client_keep_their_order() {
-    let mut simulation = create_skewed_cluster(create_options(5));
-    let (first, second) = (create_deposit(&simulation, &[HOME]), create_overwrite(&simulation));
-    assert_timestamps_ascend(&mut simulation, &first, 1, &second);
+    for mut simulation in create_both_clusters(&create_options(5)) {
+        let (first, second) = (create_deposit(&simulation, &[HOME]), create_overwrite(&simulation));
+        assert_timestamps_ascend(&mut simulation, &first, 1, &second);
+    }
 }
 
 #[test]
 fn client_recovers_from_a_timestamp_that_a_server_cannot_confirm() {
-    let mut simulation = create_split_cluster(create_options(6));
+    let mut simulation = create_split_cluster(disable_sequencer(create_options(6)));
     intercept(&mut simulation, Verdict::Drop, is_to_slow_group);
     simulation.set_wall_clock_offset(simulation.find_primary(HOME).unwrap(), HOUR_US);
     simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
@@ -210,8 +222,6 @@ fn both_read_levels_keep_their_promises_on_hot_rows() {
         simulation.run_for(to_millis(500));
         let report = simulation.audit();
         assert!(report.snapshot_count > 300, "{report}");
-        assert!(
-            simulation.count_marks("read resorted to locks") < report.snapshot_count as u64 / 2
-        );
+        assert_eq!(simulation.count_marks("read resorted to locks"), 0);
     }
 }

@@ -3,13 +3,13 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
-use stampede_protocol::commit::{CommitBody, ReadMessage, ReadStep};
+use stampede_protocol::commit::{CommitBody, ReadMessage};
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::{Consistency, Row, Transaction};
 use stampede_sim::{Options, Simulation, Verdict};
 
-use super::{create_read, start_read};
+use super::{create_read, is_read_request, start_read};
 use crate::support::*;
 
 /// The partition that loses its quorum.
@@ -131,7 +131,7 @@ fn resent_request_of_a_waiting_read_is_answered_once() {
     simulation.run_for(to_millis(700));
     assert!(simulation.count_marks("read part resent") > 1);
     let answer_count = intercept(&mut simulation, Verdict::Deliver, |message| {
-        matches!(get_commit_body(message), Some(CommitBody::Read(ReadMessage::Probed { .. })))
+        matches!(get_commit_body(message), Some(CommitBody::Read(ReadMessage::Results { .. })))
     });
     simulation.release_held_messages();
     simulation.wait_for_transaction(ticket).unwrap();
@@ -158,12 +158,7 @@ fn snapshot_read_checks_a_version_as_of_its_timestamp() {
     let mut view = create_view(&simulation, &[]);
     view.check((TABLE, &simulation.find_key(PARTICIPANT)))
         .if_version(results[0].get_version().unwrap());
-    let held_count = intercept(&mut simulation, Verdict::Hold, |message| {
-        matches!(
-            get_commit_body(message),
-            Some(CommitBody::Read(ReadMessage::Request { step: ReadStep::ReadSnapshot(..), .. }))
-        )
-    });
+    let held_count = intercept(&mut simulation, Verdict::Hold, is_read_request);
     let ticket = start_read(&mut simulation, 0, &view, Consistency::Snapshot);
     wait_for_count(&mut simulation, &held_count, 1);
     simulation.execute(1, &deposit).unwrap();

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use smallvec::SmallVec;
 use stampede_mutation::is_mutated;
-use stampede_partition::execution::{Access, decode_row, to_versioned_row};
+use stampede_partition::execution::{Access, KeyRange, Mode, decode_row, to_versioned_row};
 use stampede_partition::history::{HistoryView, RowAt};
 use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
@@ -13,24 +14,23 @@ use stampede_protocol::operation::{ScanRef, iterate_operations};
 use stampede_protocol::result::{write_get_result, write_scan_result};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::{Operation, OperationKind, VersionedRow};
-use stampede_store::Store;
+use stampede_state::PartitionState;
+use stampede_store::{Key, Store};
 
 use crate::context::Context;
 use crate::expiry::delete_row_if_overdue;
 
-/// The outcome of operations that could be evaluated.
-#[derive(Default)]
-pub(super) struct Reading {
-    /// Whether a row that they read has a change above the timestamp.
-    pub has_later_changes: bool,
-    /// The first false condition.
-    pub failure: Option<Error>,
+/// The first false condition.
+pub(crate) struct Failure {
+    pub error: Error,
     /// Whether its operation is ordered, so that a home must compare it with those of other partitions (R44).
-    pub is_failure_ordered: bool,
+    pub is_ordered: bool,
 }
 
 /// Why operations could not be evaluated.
-pub(super) enum Obstacle {
+pub(crate) enum Obstacle {
+    /// An intent with a vote below the timestamp may write a row.
+    PendingWrite,
     /// A row has outlived its lifetime, but its deletion does not precede the timestamp.
     OverdueRow,
     /// The same for a row in the range of a scan.
@@ -46,18 +46,24 @@ pub(super) struct Evaluator<'a> {
     rows: &'a Store,
     clock_ms: u64,
     remaining_bytes: usize,
-    reading: Reading,
 }
 
 /// Runs `operations`, which have one of `accesses` each, at `timestamp`, and overwrites `results`.
-pub(super) fn read_rows(
+pub(crate) fn read_rows(
     context: &mut Context,
     operations: &[u8],
     accesses: &[Access],
     timestamp: CommitTimestamp,
     max_bytes: u32,
     results: &mut Vec<u8>,
-) -> Result<Reading, Obstacle> {
+) -> Result<Option<Failure>, Obstacle> {
+    let lowest_vote = context.locks.find_lowest_vote_among(context.service.partition, accesses);
+    if lowest_vote.is_some_and(|vote| vote < timestamp)
+        && !is_mutated("read-ignores-pending-intents")
+    {
+        return Err(Obstacle::PendingWrite);
+    }
+    context.sample_accesses(accesses);
     let history = context.open_history(timestamp).or(Err(Obstacle::ShortHistory))?;
     let rows = context.primary.get_state().get_store(Space::Rows);
     let evaluator = Evaluator::new(history, rows, context.get_clock_ms(), max_bytes as usize);
@@ -66,9 +72,11 @@ pub(super) fn read_rows(
         None => history.read_row(access.key, access.hash),
     });
     match evaluator.run_operations(operations, accesses, rows_at, results) {
-        Ok(reading) => Ok(reading),
+        Ok(failure) => Ok(failure),
         Err((Obstacle::OverdueRow, access)) if access.range.is_none() => {
-            delete_row_if_overdue(context, access.key);
+            for access in accesses.iter().filter(|access| access.range.is_none()) {
+                delete_row_if_overdue(context, access.key);
+            }
             Err(Obstacle::OverdueRow)
         }
         Err((Obstacle::OverdueRow, _)) => Err(Obstacle::OverdueRange),
@@ -76,10 +84,33 @@ pub(super) fn read_rows(
     }
 }
 
+/// Returns the row or the whole range of each of `operations`.
+pub(crate) fn list_accesses<'a>(
+    state: &PartitionState,
+    operations: &'a [u8],
+) -> SmallVec<[Access<'a>; 2]> {
+    let rows = state.get_store(Space::Rows);
+    let mut accesses = SmallVec::new();
+    for operation in iterate_operations(operations) {
+        let key = Key { group: operation.group, sort_key: operation.sort_key };
+        let mut access = Access::new(key, rows.hash_group(key.group), Mode::Read);
+        access.range = operation.get_scan().map(|scan| {
+            let end = if is_mutated("range-ignores-pending-inserts") {
+                Some([scan.start, &[0]].concat())
+            } else {
+                scan.end.map(<[u8]>::to_vec)
+            };
+            Box::new(KeyRange { start: scan.start.to_vec(), end })
+        });
+        accesses.push(access);
+    }
+    accesses
+}
+
 impl<'a> Evaluator<'a> {
     #[inline]
     pub fn new(history: HistoryView<'a>, rows: &'a Store, clock_ms: u64, max_bytes: usize) -> Self {
-        Self { history, rows, clock_ms, remaining_bytes: max_bytes, reading: Reading::default() }
+        Self { history, rows, clock_ms, remaining_bytes: max_bytes }
     }
 
     /// Runs `operations`, which have one of `accesses` and of `rows_at` each, and overwrites `results`.
@@ -90,7 +121,7 @@ impl<'a> Evaluator<'a> {
         accesses: &'list [Access<'input>],
         rows_at: impl Iterator<Item = RowAt>,
         results: &mut Vec<u8>,
-    ) -> Result<Reading, (Obstacle, &'list Access<'input>)> {
+    ) -> Result<Option<Failure>, (Obstacle, &'list Access<'input>)> {
         results.clear();
         let inputs = iterate_operations(operations).zip(accesses).zip(rows_at);
         for (((operation, access), row_at), index) in inputs.zip(0..) {
@@ -99,12 +130,11 @@ impl<'a> Evaluator<'a> {
                 None => self.read_row(&operation, access, row_at, results),
             };
             if let Err(error) = result.map_err(|obstacle| (obstacle, access))? {
-                self.reading.failure = Some(error.with_operation_index(index));
-                self.reading.is_failure_ordered = operation.is_ordered();
-                break;
+                let error = error.with_operation_index(index);
+                return Ok(Some(Failure { error, is_ordered: operation.is_ordered() }));
             }
         }
-        Ok(self.reading)
+        Ok(None)
     }
 
     /// Runs a `get` or a `check`. The inner error is that of a false condition.
@@ -115,7 +145,6 @@ impl<'a> Evaluator<'a> {
         row_at: RowAt,
         results: &mut Vec<u8>,
     ) -> Result<Result<(), Error>, Obstacle> {
-        self.reading.has_later_changes |= row_at != RowAt::Current;
         let record = match &row_at {
             RowAt::Current => (self.rows.get_with_hash(access.key, access.hash))
                 .map(|record| (record.value, record.version)),
@@ -140,7 +169,6 @@ impl<'a> Evaluator<'a> {
     ) -> Result<(), Obstacle> {
         let group = access.key.group;
         let changed = self.history.read_changed_rows(group, access.hash, |key| scan.contains(key));
-        self.reading.has_later_changes |= !changed.is_empty();
         // One more row proves the cursor, and each changed row may be absent.
         let row_count = scan.limit.min(MAX_SCAN_ROW_COUNT) as usize + 1 + changed.len();
         let stored = (self.rows.scan(group, scan.get_bounds(), scan.reverse).take(row_count))

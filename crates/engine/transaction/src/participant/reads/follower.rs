@@ -14,8 +14,7 @@ use stampede_protocol::transaction::{Execute, StoredRow, TransactionResponse};
 use stampede_state::{Intent, PartitionState, ResolvedRow, Term, WatchedRow};
 use stampede_store::Key;
 
-use super::evaluation::Evaluator;
-use super::list_accesses;
+use super::evaluation::{Evaluator, Failure, list_accesses};
 use crate::coordinator::can_read_without_locks;
 use crate::messenger::ImmediateResponse;
 use crate::{Caller, Engine, Messenger, is_awaiting_restore};
@@ -84,11 +83,11 @@ impl Engine {
             },
             MAX_SMALL_WORK_BYTES,
         );
-        let reading =
+        let failure =
             evaluator.run_operations(operations, &accesses, rows_at.into_iter(), results).ok()?;
         self.statistics.record_result(caller.client, results.len());
-        let response = match reading.failure {
-            Some(error) => {
+        let response = match failure {
+            Some(Failure { error, .. }) => {
                 messenger.turn.metrics.record_failure(error.code);
                 TransactionResponse::Aborted(error)
             }

@@ -49,6 +49,7 @@ pub(super) fn apply_plan(
         return;
     }
     environment.raise_cluster_version(plan.cluster_version);
+    crate::worker::sequencer::create_sequencer(plan, environment);
     environment
         .view
         .client_generation

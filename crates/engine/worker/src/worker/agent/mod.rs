@@ -149,6 +149,7 @@ impl Agent {
                 self.commands.execute_command(context, partition, command)
             }
             AgentMessage::ClusterVersion(version) => {
+                context.environment.sequencer.earlier_processes.record_version(sender, version);
                 context.environment.raise_cluster_version(version)
             }
             _ => send_to_reporter(

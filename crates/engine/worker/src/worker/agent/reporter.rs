@@ -401,6 +401,7 @@ impl Reporter {
             // The planner replies only once the server list with this server is committed.
             has_joined_before: self.has_loaded_cluster_record || self.last_reply_at.is_some(),
             versions: environment.get_versions(),
+            sequencer: environment.sequencer.get_status(),
             release: env!("CARGO_PKG_VERSION").to_owned(),
             follower_share: follower_rate / request_rate.max(1.0),
             clock_errors: (clock_errors != ClockErrors::default()).then_some(clock_errors),

@@ -54,6 +54,9 @@ pub enum NotReady {
     /// A partition could not lose another server.
     #[error("partition {0} lacks a current copy, or is changing its members")]
     MissingCopy(PartitionId),
+    /// It is a member of the sequencer, and has too few reports of the others to answer (R84).
+    #[error("the server has not rejoined the sequencer")]
+    RejoiningSequencer,
     /// It has no recent verdict of the planner.
     #[error("the planner has not confirmed that every partition has all of its copies")]
     Unconfirmed,
@@ -138,6 +141,9 @@ impl Worker {
         self.check_serving()?;
         if let Some(failure) = partitions.replica_failure.or(partitions.route_failure) {
             return Err(failure);
+        }
+        if let (_, true) = self.environment.sequencer.inspect_node() {
+            return Err(NotReady::RejoiningSequencer);
         }
         match self.agent.get_redundancy(&self.environment) {
             None | Some(Redundancy::Full) => Ok(()),

@@ -39,6 +39,8 @@ fn try_deposit(
     left_out: [ServerId; 2],
     recovered: [ServerId; 2],
 ) -> bool {
+    // In the worst case, a majority of the sequencer is left out too.
+    simulation.force_sequencer(&left_out);
     let client_index = simulation.add_client(&left_out);
     recovered
         .into_iter()
@@ -79,8 +81,11 @@ fn append_that_a_paused_primary_sends_late_lets_no_paused_member_vote() {
 
 #[test]
 fn write_that_a_resumed_primary_cannot_commit_is_no_conflict() {
-    let mut simulation =
-        create_cluster(Options { worker_counts: vec![1; 4], ..Options::new(1, 4) });
+    // With a sequencer, the write would have no fetch, or one from before the pause.
+    let mut options = Options { worker_counts: vec![1; 4], ..Options::new(1, 4) };
+    options.settings.supported_versions.max =
+        stampede_protocol::cluster_version::ClusterVersion::SECOND;
+    let mut simulation = create_cluster(options);
     let deposit = create_deposit(&simulation, &[HOME]);
     simulation.execute(0, &deposit).unwrap();
     let [primary, lost, survivor] = simulation.get_members(HOME);

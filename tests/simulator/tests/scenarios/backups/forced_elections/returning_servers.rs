@@ -15,6 +15,7 @@ fn recover_into_lineage(simulation: &mut Simulation, servers: &[ServerId], rando
     };
     assert_eq!(lineage.get_generation(), 1);
     *lineage = Lineage::default().to_next(random_bits).unwrap();
+    simulation.force_sequencer(servers);
     recovery.start_request(simulation);
     simulation
         .wait_until("the recovery is complete", |simulation| recovery.is_complete(simulation));
@@ -74,10 +75,13 @@ fn recover_from_deposed_primary() -> Simulation {
     let mut simulation = create_cluster(Options::new(1, 4));
     let ([deposed, ..], spare) = (simulation.get_members(HOME), simulation.find_spare_server(HOME));
     assert_eq!(read_balances(&mut simulation)[0], 0);
-    simulation.isolate_from_servers(deposed);
+    intercept(&mut simulation, Verdict::Drop, move |message| {
+        message.source == deposed.into() && get_append(message, HOME).is_some()
+    });
     let (_, id) = simulation.start_prepared_transaction(0, &create_deposit(&simulation, &[HOME]));
     simulation.run_for(to_millis(20));
     simulation.cut_power(deposed);
+    simulation.clear_filter();
     simulation.restart_client(0, 0);
     let status = simulation.query_status(1, &StatusQuery::Id(id));
     assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");

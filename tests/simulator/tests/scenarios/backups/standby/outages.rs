@@ -64,7 +64,7 @@ fn commit_repricings(pair: &mut ClusterPair, group_count: usize, is_late: bool) 
         let repricing = create_repricing(&pair.source, group_index);
         timestamp = pair.source.execute(1, &repricing).unwrap().timestamp;
     }
-    // The servers certify a cut. The pending intent of this deposit keeps it below the next one.
+    // The pending intent of this deposit keeps the cut below the next one.
     pair.run_for(100);
     let deposit = pair.source.execute(1, &create_deposit(&pair.source, &other_partitions)).unwrap();
     if is_late {

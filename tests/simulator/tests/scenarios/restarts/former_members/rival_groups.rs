@@ -130,6 +130,7 @@ impl MovedPartition {
     /// Commits `count` deposits in the group of the former members, and returns the index of their client.
     fn commit_rival_deposits(&mut self, count: i64) -> usize {
         let simulation = &mut self.simulation;
+        simulation.force_sequencer(&self.former_members);
         let client_index = simulation.add_client(&self.former_members);
         for member in self.members {
             simulation.disconnect(Node::Client(client_index), member);
