@@ -1,6 +1,6 @@
 # Late reads take no locks
 
-Date: 2027-01-09. Area: transactions. Status: current.
+Date: 2027-01-09. Area: transactions. Status: superseded by [reads of hot rows](reads-of-hot-rows.md).
 
 Reads that were merely slow took locks, which jammed the hot rows of large clusters.
 

@@ -1,6 +1,6 @@
 # The order of additions under clock skew
 
-Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: superseded by [one read algorithm](one-read-algorithm.md).
 
 A home raises its participants' clocks while it replicates, so a feed keeps the real-time order of each row with any clocks.
 

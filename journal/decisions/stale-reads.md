@@ -1,6 +1,6 @@
 # Stale reads
 
-Date: 2027-01-09. Area: transactions. Status: current.
+Date: 2027-01-09. Area: transactions. Status: superseded by [reads of hot rows](reads-of-hot-rows.md), as far as a stale read waits.
 
 A backup answers a read of one partition, and keeps a history only of the busy rows that are read.
 

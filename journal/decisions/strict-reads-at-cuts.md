@@ -1,6 +1,6 @@
 # Strict reads without locks
 
-Date: 2027-01-09. Area: transactions. Status: current.
+Date: 2027-01-09. Area: transactions. Status: superseded by [one read algorithm](one-read-algorithm.md).
 
 Strict reads of contended rows share one closed timestamp per period, and take no locks.
 

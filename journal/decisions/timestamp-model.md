@@ -1,6 +1,6 @@
 # Checking timestamps and read levels
 
-Date: 2027-01-09. Area: transactions. Status: current.
+Date: 2027-01-09. Area: transactions. Status: superseded by [one read algorithm](one-read-algorithm.md).
 
 A model of cuts and snapshots, and a checker for each read level. What each clause is needed for.
 

@@ -11,9 +11,9 @@ use serde_json::json;
 use stampede_backup::continuous::Location;
 use stampede_backup::{Backup, capture_backup};
 
+use super::create_progress_reporter;
 use super::follow::{FollowArguments, run_continuous_backup};
 use super::output_file::{OutputFile, open_stream, run_until_interrupted};
-use super::{create_progress_reporter, install_capture_logger};
 use crate::cluster_arguments::ClusterArguments;
 use crate::exit::UsageError;
 use crate::output::{print_json, print_line};
@@ -52,7 +52,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         !Location::is_url(&arguments.output),
         UsageError("--output takes a URL only with --follow")
     );
-    let _flush_guard = install_capture_logger()?;
     if let Some(stream) = open_stream(&arguments.output)? {
         return write_stream(&arguments, stream).await;
     }

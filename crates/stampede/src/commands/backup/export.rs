@@ -10,7 +10,7 @@ use stampede_backup::{Backup, BackupError, ReportProgress, capture_backup, expor
 use stampede_protocol::time::CommitTimestamp;
 
 use super::output_file::{OutputFile, open_stream, run_until_interrupted};
-use super::{create_progress_reporter, install_capture_logger, open_backup};
+use super::{create_progress_reporter, open_backup};
 use crate::cluster_arguments::ClusterArguments;
 use crate::output::{convert_output_error, print_line};
 
@@ -81,7 +81,6 @@ async fn open_or_capture_backup(
     let options = arguments.cluster.to_client_options()?;
     let context = "cannot copy the cluster to a temporary file in TMPDIR";
     let file = tempfile::tempfile().context(context)?;
-    let _flush_guard = install_capture_logger()?;
     capture_backup(&options, &arguments.tables, file.try_clone()?, report)
         .await
         .context(context)?;

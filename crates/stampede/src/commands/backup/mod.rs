@@ -19,11 +19,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use stampede_backup::continuous::{ExtractOptions, Location, extract_backup};
 use stampede_backup::{Backup, BackupError, ReportProgress, copy_backup};
-use tracing::Level;
-use tracing_appender::non_blocking::WorkerGuard;
-use tracing_subscriber::filter::Targets;
 
-use crate::commands::server::logging::{LogFormat, install_logger};
 use crate::exit::UsageError;
 use crate::output::create_progress_bar;
 
@@ -39,12 +35,6 @@ fn create_progress_reporter() -> impl Fn(&'static str, u64, u64) + Sync {
         }
         bar.set_position(completed_count);
     }
-}
-
-/// Prints the warnings of a capture until the result is dropped.
-fn install_capture_logger() -> io::Result<WorkerGuard> {
-    let filter = Targets::new().with_target("stampede_backup::capture", Level::WARN);
-    install_logger(filter, LogFormat::Text)
 }
 
 /// Opens a backup file, or the state of a continuous backup that `options` selects.

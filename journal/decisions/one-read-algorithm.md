@@ -1,0 +1,40 @@
+# One read algorithm
+
+Date: 2027-01-10. Area: transactions. Rule: R77, R79, R83. Status: current.
+
+A read takes one fetched timestamp and one pass over its partitions. Cuts, probes, the holds for feeds and certified backups are deleted.
+
+## Problem
+
+Timestamps came from each worker's own clock, so their order was not the real-time order. Four mechanisms repaired that:
+
+| Rule | Mechanism | Cost |
+|---|---|---|
+| R30 | All servers closed and certified a cut in each period | A strict read waited for the slowest of all servers, and each move of a primary voided cuts |
+| R29, R31 | A probe, and a second pass | Two round trips to each partition |
+| R39 | A home held back its outputs until the participants of a feed had raised their clocks | One slow server delayed unrelated commits, and the bounded hold still depended on clocks |
+| R32 | A backup waited for a certified cut | No backup while links were slower than 130 ms |
+
+## Decision
+
+With the sequencer, timestamp order respects real time. So a read at a fresh timestamp is strict (R77), and each resolved prefix is a legal
+state (R79). All four mechanisms are deleted, and `snapshot` is the same as `strict`.
+
+- **Sharing** needs no further test: reads that awaited the same fetch have the same timestamp, and it is fresh for each.
+- **A `stale` read of several partitions** uses the worker's last fetch if that is at most 100 ms old. Each partition lowers it to its lowest vote, and the home
+  repeats the pass at the lowest answer.
+- **Some reads still take locks:** large ones, strict ones with a `version` condition, which commit interactive transactions, and those that keep meeting overdue rows.
+- **Before `upgrade finalize`** there is no sequencer, and reads take locks. Keeping the cuts for that time would have kept all of their code.
+  A server answers the probes of 0.3.0 with a request for locks, and ignores its cut notices.
+
+## Measurements
+
+MEASUREMENTS
+
+## Tests
+
+The model in `tests/model` now describes these rules, and has a counterexample for each clause. The scenarios of real-time order, feed order under skew,
+backups as consistent prefixes and reads that delay no write remain. The expected failures of the feed's order, of uncertified cuts, of a risen delay and of late reads now pass.
+
+One of them found a bug: a new primary that awaited its first fetch had not yet taken over the log leases, and trimmed the entries that a backup needed.
+It now keeps its whole log until its service starts.
