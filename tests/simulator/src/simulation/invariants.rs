@@ -31,7 +31,6 @@ impl InvariantChecker {
     pub fn check_worker(&mut self, worker: &Worker, partition_count: u16) {
         let total_count = usize::from(partition_count) + 1;
         self.turn_count += 1;
-        self.fetches.check_worker(worker);
         if total_count <= PARTITIONS_PER_TURN
             || self.turn_count.is_multiple_of(LARGE_LOCK_CHECK_INTERVAL)
         {

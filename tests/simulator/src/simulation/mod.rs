@@ -339,10 +339,13 @@ impl Simulation {
         let mut workers = self.servers[get_index(server)].iterate_workers();
         self.turn_count += 1;
         if cfg!(debug_assertions)
-            && self.turn_count.is_multiple_of(self.options.invariant_check_interval)
             && let Some(worker) = workers.nth(worker_index.into())
         {
-            self.invariants.check_worker(worker, self.options.partition_count);
+            // This checker needs the result of every fetch.
+            self.invariants.fetches.check_worker(worker);
+            if self.turn_count.is_multiple_of(self.options.invariant_check_interval) {
+                self.invariants.check_worker(worker, self.options.partition_count);
+            }
         }
     }
 
