@@ -339,9 +339,8 @@ impl Replica {
                     && log.get_last_position().epoch < self.get_epoch()
                     && log.get_last_index() + 1 == attachment.position.index);
         is_accepted.then(|| {
-            if !is_mutated("attachment-without-clock") {
-                context.turn.commit_clock.merge_clock(attachment.clock.unwrap_or_default());
-            }
+            // Only a primary of release 0.3.0 attaches an output that reveals a closed timestamp (R28).
+            context.turn.commit_clock.merge_clock(attachment.clock.unwrap_or_default());
             let disk_batch =
                 records.get_last_batch().max(context.renew_ceiling(records.get_partition()));
             AcceptedAttachment::new(sender, attachment, disk_batch)

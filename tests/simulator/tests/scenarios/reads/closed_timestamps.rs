@@ -42,10 +42,12 @@ fn create_lopsided_cluster(options: Options) -> Simulation {
             simulation.migrate(partition, FAST_SERVER);
         }
     }
+    // The first poll logs its lease with a timestamp, which must not be that of a later test.
+    close_timestamp(&mut simulation);
     simulation
 }
 
-/// Polls the log of [`PARTICIPANT`], which closes a timestamp. Only the first poll logs an entry.
+/// Polls the log of [`PARTICIPANT`], which closes a timestamp.
 fn start_log_read(simulation: &mut Simulation) -> Ticket {
     let (primary, mut bytes) = (simulation.find_primary(PARTICIPANT).unwrap(), Vec::new());
     let after_index = simulation.get_replica_status(primary, PARTICIPANT).unwrap().last.index;
@@ -119,29 +121,6 @@ fn successor_that_missed_the_round_learns_the_clock_from_a_vote() {
     simulation.kill_server(FAST_SERVER);
     assert_write_follows(&mut simulation, timestamp);
     assert_eq!(simulation.find_primary(PARTICIPANT), Some(SERVERS[2]));
-}
-
-#[test]
-fn forwarder_that_missed_the_round_learns_the_clock_from_the_attachment() {
-    let mut options = Options { worker_counts: vec![1; 4], ..create_options(2) }
-        .with_durability(Durability::Memory);
-    options.settings.min_forwarding_round_trip = to_millis(0);
-    let mut simulation = create_cluster(options);
-    // Only the home, which fails too, hears the clock in any other way.
-    let home_server = ServerId(4);
-    simulation.move_copies(PARTICIPANT, &[SERVERS[2], SERVERS[1], FAST_SERVER]);
-    simulation.move_copies(HOME, &[SERVERS[2], FAST_SERVER, home_server]);
-    simulation.run_for(to_millis(500));
-    read_ahead(&mut simulation);
-    simulation.run_for(to_millis(100));
-    intercept(&mut simulation, Verdict::Drop, move |message| {
-        matches!(message.body, Body::Append(_))
-            && [FAST_SERVER, home_server].map(Node::Server).contains(&message.source)
-            && message.destination != Node::Server(FAST_SERVER)
-    });
-    let timestamp = read_with_offset(&mut simulation, HOUR_US + 250_000);
-    [FAST_SERVER, home_server].into_iter().for_each(|server| simulation.kill_server(server));
-    assert_write_follows(&mut simulation, timestamp);
 }
 
 #[test]
@@ -227,7 +206,6 @@ fn commit_times_advance_and_recover_after_a_wall_clock_is_corrected() {
 #[test]
 fn restart_of_one_server_does_not_move_commit_times_ahead() {
     let mut simulation = create_lopsided_cluster(create_options(6));
-    close_timestamp(&mut simulation);
     simulation.kill_server(FAST_SERVER);
     simulation.start_server(FAST_SERVER);
     simulation.wait_until_healthy();
@@ -241,7 +219,6 @@ fn restart_of_all_servers_does_not_move_commit_times_ahead() {
     // With two restarted servers, the candidate may be the one without a replayed ceiling.
     for (seed, first_index) in (0..8).zip([0, 1].into_iter().cycle()) {
         let mut simulation = create_lopsided_cluster(create_options(seed));
-        close_timestamp(&mut simulation);
         let (start_us, servers) = (simulation.get_wall_clock_us(), &SERVERS[first_index..]);
         servers.iter().for_each(|&server| simulation.kill_server(server));
         servers.iter().for_each(|&server| simulation.start_server(server));

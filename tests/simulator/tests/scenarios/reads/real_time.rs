@@ -139,6 +139,22 @@ fn read_includes_an_acknowledged_commit_whose_message_is_late() {
 }
 
 #[test]
+fn read_joins_no_equal_read_from_before_an_acknowledged_write() {
+    let mut simulation = create_split_cluster(create_options(14));
+    let held_count = intercept(&mut simulation, Verdict::Hold, is_read_request);
+    let read = create_read(&simulation, &[HOME, PARTICIPANT]);
+    let first_ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
+    wait_for_count(&mut simulation, &held_count, 1);
+    simulation.execute(1, &create_deposit(&simulation, &[PARTICIPANT])).unwrap();
+    let second_ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
+    simulation.run_for(to_millis(5));
+    assert!(!simulation.has_reply(first_ticket));
+    simulation.clear_filter();
+    simulation.release_held_messages();
+    assert_eq!(wait_for_balances(&mut simulation, &read, second_ticket), [0, 1]);
+}
+
+#[test]
 fn partition_answers_its_share_of_a_read_only_after_a_round() {
     let mut simulation = create_split_cluster(create_options(13));
     let primary = Node::Server(simulation.find_primary(PARTICIPANT).unwrap());
