@@ -186,13 +186,13 @@ impl Turn {
         self.count_free_timestamps() > 0
     }
 
-    /// Returns whether a row may expire without another fetch. If not, it requests one.
+    /// Returns whether a row may expire without another fetch. It requests one in any case, so that a mass expiry
+    /// finds a new tick in its next turn.
     pub fn try_reserve_expiry_timestamps(&mut self) -> bool {
-        let has_room = self.count_free_timestamps() >= EXPIRY_TIMESTAMP_RESERVE;
-        if !has_room {
+        if self.timestamp_source != TimestampSource::WallClock {
             self.fetches.request_fetch();
         }
-        has_room
+        self.count_free_timestamps() >= EXPIRY_TIMESTAMP_RESERVE
     }
 
     /// Returns the vote of a new intent, which commits above it (R24).

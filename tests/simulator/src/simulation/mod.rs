@@ -115,7 +115,10 @@ impl Simulation {
             .list_servers()
             .into_iter()
             .for_each(|server| simulation.send_plan(server, &plan));
-        simulation.wait_until_healthy();
+        simulation.wait_until("every partition serves", |simulation| {
+            simulation.is_healthy()
+                && simulation.list_partitions().into_iter().all(|id| simulation.is_serving(id))
+        });
         for _ in 0..simulation.options.client_count {
             simulation.add_client(&simulation.list_servers());
         }

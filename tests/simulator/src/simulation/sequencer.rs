@@ -82,6 +82,15 @@ impl Simulation {
             && members.into_iter().all(|server| self.is_sequencer_member_active(server))
     }
 
+    /// Returns whether the data partition `partition` has a primary whose first fetch has ended (R78).
+    pub fn is_serving(&self, partition: PartitionId) -> bool {
+        let workers = self
+            .find_primary(partition)
+            .into_iter()
+            .flat_map(|server| self.iterate_workers(server));
+        workers.flat_map(Worker::list_tokens).any(|(id, _)| id == partition)
+    }
+
     /// Takes the step of `recover` that replaces a lost sequencer (R85). The system partition must have a quorum.
     #[track_caller]
     pub fn recover_sequencer(&mut self) {

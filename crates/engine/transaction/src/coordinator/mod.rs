@@ -221,19 +221,25 @@ impl Coordinator {
         // A transaction with participants fetches beside its `Prepare`s. Any other waits first (R75, R77).
         let is_first_step =
             runs.is_local(context.service.partition) || can_read_without_locks(execute);
-        let is_fetched = is_fetched
-            || context
-                .service
-                .find_reservation_fetch(reservation)
-                .is_some_and(|ticket| context.is_fetched(ticket))
-            || is_first_step && is_mutated("local-transaction-without-fetch");
+        let is_fetched =
+            is_fetched || is_first_step && is_mutated("local-transaction-without-fetch");
+        let fetch = if is_fetched {
+            Some(FetchTicket::default())
+        } else {
+            context.service.find_reservation_fetch(reservation)
+        };
         if is_first_step
             && execute.consistency != Consistency::Stale
-            && context.needs_fetch(is_fetched)
+            && context.needs_fetch(fetch.is_some_and(|ticket| context.is_fetched(ticket)))
         {
-            return Ok(Handling::NeedsFetch);
+            // The rows stay reserved meanwhile, so it awaits the fetch of its reservation instead of a later one.
+            if fetch.is_none() || reservation.is_none() {
+                return Ok(Handling::NeedsFetch);
+            }
+            return self
+                .start_task(context, caller, execute, &mut runs, Phase::Deciding, (None, fetch))
+                .map(|()| Handling::Started);
         }
-        let fetch = if is_fetched { Some(FetchTicket::default()) } else { None };
         self.start_request(context, caller, execute, &mut runs, (direct_attempt, fetch))
             .map(|()| Handling::Started)
     }

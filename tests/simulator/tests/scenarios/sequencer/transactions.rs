@@ -97,11 +97,7 @@ fn new_primary_votes_above_all_that_its_predecessor_has_read() {
     intercept(&mut simulation, Verdict::Drop, is_sequencer_message);
     simulation.kill_server(old_primary);
     let primary = wait_for_new_primary(&mut simulation, HOME, old_primary);
-    let is_serving = |simulation: &Simulation| {
-        let mut tokens =
-            simulation.iterate_workers(primary).flat_map(|worker| worker.list_tokens());
-        tokens.any(|(partition, _)| partition == HOME)
-    };
+    let is_serving = |simulation: &Simulation| simulation.is_serving(HOME);
     assert!(!simulation.run_until(to_millis(500), is_serving));
     simulation.clear_filter();
     simulation.wait_until("the new primary serves", is_serving);
