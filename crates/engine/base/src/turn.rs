@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// An expiry needs this many timestamps left in the tick: for its own `on_expire`, and for the commit that has met it.
-const EXPIRY_TIMESTAMP_RESERVE: u64 = Tick::TIMESTAMP_COUNT / 4;
+const EXPIRY_TIMESTAMP_RESERVE: u64 = 2 * stampede_protocol::limits::MAX_EXPIRY_UPDATE_COUNT as u64;
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
 pub struct Turn {

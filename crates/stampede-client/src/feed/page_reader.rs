@@ -119,7 +119,8 @@ impl<'a> PageReader<'a> {
         mut reserve_bytes: impl FnMut(usize) -> Result<(), Error>,
     ) -> Result<FeedPage, Error> {
         // A batch counts for at most its timeout, so that a pause of this process does not end the call.
-        let (mut stall_duration, mut round_count) = (Duration::ZERO, 0);
+        let (mut stall_duration, mut round_count) =
+            (Duration::ZERO, usize::from(self.cursor.next_index == 0));
         let (runtime, timeout) =
             (self.client.get_runtime(), self.client.get_settings().get_partition_timeout());
         loop {

@@ -117,7 +117,10 @@ impl Simulation {
             .for_each(|server| simulation.send_plan(server, &plan));
         simulation.wait_until("every partition serves", |simulation| {
             simulation.is_healthy()
-                && simulation.list_partitions().into_iter().all(|id| simulation.is_serving(id))
+                && simulation
+                    .list_partitions()
+                    .into_iter()
+                    .all(|id| simulation.is_serving(id) && simulation.has_committed_log(id))
         });
         for _ in 0..simulation.options.client_count {
             simulation.add_client(&simulation.list_servers());

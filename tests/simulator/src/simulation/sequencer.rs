@@ -91,6 +91,14 @@ impl Simulation {
         workers.flat_map(Worker::list_tokens).any(|(id, _)| id == partition)
     }
 
+    /// Returns whether the primary of `partition` has committed all of its entries.
+    pub(super) fn has_committed_log(&self, partition: PartitionId) -> bool {
+        let status = self
+            .find_primary(partition)
+            .and_then(|server| self.get_replica_status(server, partition));
+        status.is_some_and(|status| status.committed == status.last)
+    }
+
     /// Takes the step of `recover` that replaces a lost sequencer (R85). The system partition must have a quorum.
     #[track_caller]
     pub fn recover_sequencer(&mut self) {
