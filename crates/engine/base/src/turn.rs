@@ -14,8 +14,8 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::wall_clock::{ClockErrors, MAX_COMMIT_CLOCK_LEAD, WallClockReading};
 
 use crate::{
-    AgreedClock, CoverageMarks, Fetches, LifetimeClock, MemoryShare, Pressure, RateSample,
-    Resources, Settings, TimeReference, TimestampSource, TransactionMetrics,
+    AgreedClock, CoverageMarks, FetchTicket, Fetches, LifetimeClock, MemoryShare, Pressure,
+    RateSample, Resources, Settings, TimeReference, TimestampSource, TransactionMetrics,
 };
 
 /// An expiry needs this many timestamps left in the tick: for its own `on_expire`, and for the commit that has met it.
@@ -169,6 +169,15 @@ impl Turn {
         self.commit_clock.get_latest().max(CommitTimestamp::from_unix_time(self.unix_time))
     }
 
+    /// Requests a fresh fetch. Without a sequencer, the ticket is complete.
+    #[inline]
+    pub fn request_fetch(&mut self) -> FetchTicket {
+        match self.timestamp_source {
+            TimestampSource::WallClock => FetchTicket::default(),
+            _ => self.fetches.request_fetch(),
+        }
+    }
+
     /// Returns how many timestamps the worker may issue before its next fetch (R74).
     #[inline]
     fn count_free_timestamps(&self) -> u64 {
@@ -189,9 +198,7 @@ impl Turn {
     /// Returns whether a row may expire without another fetch. It requests one in any case, so that a mass expiry
     /// finds a new tick in its next turn.
     pub fn try_reserve_expiry_timestamps(&mut self) -> bool {
-        if self.timestamp_source != TimestampSource::WallClock {
-            self.fetches.request_fetch();
-        }
+        self.request_fetch();
         self.count_free_timestamps() >= EXPIRY_TIMESTAMP_RESERVE
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use stampede_base::{Fetches, Turn};
+use stampede_base::Fetches;
 use stampede_mutation::is_mutated;
 use stampede_partition::feed::RecordBuilder;
 use stampede_partition::history::RowHistory;

@@ -73,11 +73,7 @@ impl Context<'_> {
     /// Requests a fresh fetch. Without a sequencer, the ticket is complete.
     #[inline]
     pub fn request_fetch(&mut self) -> FetchTicket {
-        if self.uses_sequencer() {
-            self.messenger.turn.fetches.request_fetch()
-        } else {
-            FetchTicket::default()
-        }
+        self.messenger.turn.request_fetch()
     }
 
     #[inline]

@@ -23,7 +23,7 @@ mod window;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_base::{FetchTicket, TimestampSource, Turn};
+use stampede_base::{FetchTicket, TimestampSource};
 use stampede_mutation::is_mutated;
 use stampede_partition::execution::Execution;
 use stampede_protocol::Consistency;

@@ -14,7 +14,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use stampede_base::thresholds::scheduler::{MAX_INPUT_DELAY, MAX_QUEUED_COST, REQUEST_BASE_COST};
-use stampede_base::{ByteQueue, OverloadDetector};
+use stampede_base::{ByteQueue, FetchTicket, OverloadDetector};
 use stampede_protocol::client::{Request, Response, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::Frame;
@@ -51,6 +51,9 @@ impl FlowKey {
     }
 }
 
+/// The sender, the class and the fresh fetch of a request that leaves the queue.
+pub(super) type StartedRequest = (ClientHandle, Class, FetchTicket);
+
 #[derive(Default)]
 struct Flow {
     requests: ByteQueue<QueuedRequest>,
@@ -65,6 +68,8 @@ struct QueuedRequest {
     arrival_time: Timestamp,
     /// Only [`MAX_QUEUED_COST`] refuses a request without a timeout.
     timeout_ms: Option<u32>,
+    /// A fetch that is fresh for the request, so that the wait for it overlaps the wait here (R75).
+    fetch: FetchTicket,
 }
 
 impl QueuedRequest {
@@ -93,7 +98,7 @@ pub(super) struct RequestScheduler {
     queue_delay: Duration,
     /// When [`Self::dequeue_requests`] is next due if nothing completes meanwhile.
     deadline: Timestamp,
-    spare_buffer: ByteQueue<(ClientHandle, Class)>,
+    spare_buffer: ByteQueue<StartedRequest>,
     hot_partitions: HotPartitions,
     metadata_budgets: MetadataBudgets,
     pub throttle: OutputThrottle,
@@ -177,11 +182,28 @@ impl RequestScheduler {
         }
         let RequestSource { client, arrival_time } = source;
         let (request_id, partition) = (request.request_id, frame.partition);
-        let request = QueuedRequest { request_id, partition, arrival_time, timeout_ms };
+        let request = QueuedRequest {
+            request_id,
+            partition,
+            arrival_time,
+            timeout_ms,
+            fetch: environment.turn.request_fetch(),
+        };
         self.detector.count_arrival(cost);
         self.detector.record_timeout(request.get_timeout().unwrap_or_default());
         self.enqueue_request(FlowKey::new(client, class), request, frame.bytes, environment);
         false
+    }
+
+    /// Returns whether the turn has budget for a request of `byte_count` whose fetch has ended, and if so charges it.
+    /// Such a request executes now, and not in the turn that has admitted it.
+    #[inline]
+    pub fn try_resume_request(&mut self, byte_count: usize) -> bool {
+        let has_budget = !self.turn_budget.is_exhausted();
+        if has_budget {
+            self.turn_budget.charge_cost(byte_count + REQUEST_BASE_COST);
+        }
+        has_budget
     }
 
     /// Returns whether a metadata request of `client` may run now, and if so charges it.
@@ -208,7 +230,13 @@ impl RequestScheduler {
         environment: &mut Environment,
     ) {
         let (partition, arrival_time) = (frame.partition, environment.turn.now);
-        let request = QueuedRequest { request_id, partition, arrival_time, timeout_ms: None };
+        let request = QueuedRequest {
+            request_id,
+            partition,
+            arrival_time,
+            timeout_ms: None,
+            fetch: environment.turn.request_fetch(),
+        };
         self.enqueue_request(FlowKey::new(client, class), request, frame.bytes, environment);
     }
 
@@ -256,10 +284,7 @@ impl RequestScheduler {
     }
 
     /// Refuses the overdue requests, and returns as many others as may start, taking the flows in turn.
-    pub fn dequeue_requests(
-        &mut self,
-        environment: &mut Environment,
-    ) -> ByteQueue<(ClientHandle, Class)> {
+    pub fn dequeue_requests(&mut self, environment: &mut Environment) -> ByteQueue<StartedRequest> {
         let mut started = std::mem::take(&mut self.spare_buffer);
         let now = environment.turn.now;
         self.throttle.remove_idle_clients(now);
@@ -293,7 +318,7 @@ impl RequestScheduler {
     }
 
     /// Takes back the result of [`Self::dequeue_requests`].
-    pub fn recycle_buffer(&mut self, mut buffer: ByteQueue<(ClientHandle, Class)>) {
+    pub fn recycle_buffer(&mut self, mut buffer: ByteQueue<StartedRequest>) {
         buffer.clear();
         self.spare_buffer = buffer;
     }
@@ -338,7 +363,7 @@ impl RequestScheduler {
     fn serve_flow(
         &mut self,
         key: FlowKey,
-        started: &mut ByteQueue<(ClientHandle, Class)>,
+        started: &mut ByteQueue<StartedRequest>,
         environment: &Environment,
     ) {
         let max_count = match key.class {
@@ -351,12 +376,14 @@ impl RequestScheduler {
         let initial_cost = self.queued_cost;
         flow.requests.drain_while(
             |_| deficit.get() > 0 && count.get() < max_count,
-            |_, bytes| {
+            |request, bytes| {
                 let cost = bytes.len() + REQUEST_BASE_COST;
                 deficit.set(deficit.get() - cost as isize);
                 count.set(count.get() + 1);
                 self.queued_cost -= cost;
-                started.push((key.client, key.class), |buffer| buffer.extend_from_slice(bytes));
+                started.push((key.client, key.class, request.fetch), |buffer| {
+                    buffer.extend_from_slice(bytes)
+                });
             },
         );
         flow.deficit = deficit.get();

@@ -172,12 +172,19 @@ impl Worker {
             return;
         }
         let admitted = self.admission.dequeue_requests(&mut self.environment);
-        for ((client, class), bytes) in admitted.iterate() {
+
+        let mut fetched = self.environment.sequencer.requests.take_buffer();
+        for ((client, class, ticket), bytes) in admitted.iterate() {
             match class {
                 Class::Metadata(_) => self.resume_metadata_request(client, to_frame(bytes)),
+
+                _ if self.environment.turn.fetches.is_complete(ticket) => {
+                    fetched.push(client, |buffer| buffer.extend_from_slice(bytes));
+                }
                 _ => self.push_to_inbox(Origin::Client(client), bytes),
             }
         }
+        self.handle_fetched_requests(fetched);
         self.admission.recycle_buffer(admitted);
         self.handle_inbox();
         self.partitions.flush(&mut self.environment, &mut self.engine);
@@ -260,6 +267,6 @@ impl Worker {
 }
 
 #[inline]
-fn to_frame(mut bytes: &[u8]) -> Frame<'_> {
+pub(super) fn to_frame(mut bytes: &[u8]) -> Frame<'_> {
     Frame::split(&mut bytes, usize::MAX).ok().flatten().expect("a worker queues whole frames")
 }

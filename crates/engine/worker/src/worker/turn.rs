@@ -189,7 +189,8 @@ impl Worker {
             }
             self.partitions.handle_peer_change(&mut self.environment);
             self.agent.handle_peer_change(&mut self.environment);
-            self.environment.learn_sequencer_sessions();
+            // An election may follow, and its fetch takes one round less if the sessions are known (R84).
+            self.environment.turn.request_fetch();
         }
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
         self.discard_unused_clock_agreement();

@@ -202,14 +202,6 @@ impl Environment {
         own_result.inspect(|&event| self.handle_sequencer_event(event));
     }
 
-    /// Fetches once, so that the worker knows the sessions of the members (R84) before an election or a handover
-    /// waits for a fetch.
-    pub(crate) fn learn_sequencer_sessions(&mut self) {
-        if self.turn.timestamp_source != TimestampSource::WallClock {
-            self.turn.fetches.request_fetch();
-        }
-    }
-
     pub(crate) fn handle_sequencer_event(&mut self, event: SequencerEvent) {
         let Self { turn, sequencer, .. } = self;
         match event {

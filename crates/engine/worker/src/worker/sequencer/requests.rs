@@ -15,6 +15,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_transaction::{check_sequencer, create_sequencer_error};
 
+use crate::worker::inbox::to_frame;
 use crate::{ClientHandle, Environment, Origin, Worker};
 
 /// The longest wait of any request. The client then repeats it.
@@ -40,12 +41,10 @@ struct WaitingRequest {
 pub(crate) struct WaitingRequests {
     frames: ByteQueue<WaitingRequest>,
     /// The buffer for the requests that are being resumed.
-    resumed: ByteQueue<WaitingRequest>,
+    spare_buffer: ByteQueue<ClientHandle>,
     /// Whether the worker is handling those.
     is_resuming: bool,
-    /// The size of the requests that the turn which began at `budget_turn` has resumed.
-    resumed_bytes: usize,
-    budget_turn: Timestamp,
+
     /// Whether a primary has stopped serving, or has left the worker, since the last search for its requests.
     pub has_departure: bool,
     /// At most the earliest deadline, or the end of [`CHECK_INTERVAL`].
@@ -53,6 +52,11 @@ pub(crate) struct WaitingRequests {
 }
 
 impl WaitingRequests {
+    /// Returns an empty buffer for [`Worker::handle_fetched_requests`].
+    pub fn take_buffer(&mut self) -> ByteQueue<ClientHandle> {
+        std::mem::take(&mut self.spare_buffer)
+    }
+
     /// Returns whether a fresh fetch has ended for the request that is being handled.
     #[inline]
     pub fn is_resuming(&self) -> bool {
@@ -156,30 +160,36 @@ impl Worker {
 
     /// Handles the oldest requests whose fetch has ended, up to the budget of a turn. Returns whether more are ready.
     pub(super) fn resume_fetched_requests(&mut self) -> bool {
-        let Environment { turn, sequencer, .. } = &mut self.environment;
-        let requests = &mut sequencer.requests;
-        if requests.budget_turn != turn.start_time {
-            (requests.budget_turn, requests.resumed_bytes) = (turn.start_time, 0);
-        }
-        let (mut resumed, resumed_bytes) =
-            (std::mem::take(&mut requests.resumed), Cell::new(requests.resumed_bytes));
-        let is_ready = |waiting: &WaitingRequest| turn.fetches.is_complete(waiting.ticket);
-        requests.frames.drain_while(
-            |waiting| is_ready(waiting) && resumed_bytes.get() < turn.settings.turn.client_bytes,
+        let Self { environment: Environment { turn, sequencer, .. }, admission, .. } = self;
+        let mut fetched = sequencer.requests.take_buffer();
+        let frames = &mut sequencer.requests.frames;
+        let ready =
+            || frames.iterate().take_while(|(waiting, _)| turn.fetches.is_complete(waiting.ticket));
+        let count =
+            ready().take_while(|(_, bytes)| admission.try_resume_request(bytes.len())).count();
+        let (has_more, remaining_count) = (ready().nth(count).is_some(), Cell::new(count));
+        frames.drain_while(
+            |_| remaining_count.get() > 0,
             |waiting, bytes| {
-                resumed_bytes.update(|byte_count| byte_count + bytes.len());
-                resumed.push(waiting, |buffer| buffer.extend_from_slice(bytes));
+                remaining_count.update(|count| count - 1);
+                fetched.push(waiting.client, |buffer| buffer.extend_from_slice(bytes));
             },
         );
-        let has_more =
-            requests.frames.iterate().next().is_some_and(|(oldest, _)| is_ready(&oldest));
-        (requests.resumed_bytes, requests.is_resuming) = (resumed_bytes.get(), true);
-        self.handle_in_windows(resumed.iterate().map(|(waiting, bytes)| {
-            (Origin::Client(waiting.client), Frame { partition: waiting.partition, bytes })
-        }));
-        resumed.clear();
-        let requests = &mut self.environment.sequencer.requests;
-        (requests.resumed, requests.is_resuming) = (resumed, false);
+        self.handle_fetched_requests(fetched);
         has_more
+    }
+
+    /// Handles the requests in `fetched`, for each of which a fresh fetch has ended on this worker.
+    pub(in crate::worker) fn handle_fetched_requests(
+        &mut self,
+        mut fetched: ByteQueue<ClientHandle>,
+    ) {
+        self.environment.sequencer.requests.is_resuming = true;
+        self.handle_in_windows(
+            fetched.iterate().map(|(client, bytes)| (Origin::Client(client), to_frame(bytes))),
+        );
+        fetched.clear();
+        let requests = &mut self.environment.sequencer.requests;
+        (requests.spare_buffer, requests.is_resuming) = (fetched, false);
     }
 }
