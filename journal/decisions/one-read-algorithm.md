@@ -29,7 +29,15 @@ state (R79). All four mechanisms are deleted, and `snapshot` is the same as `str
 
 ## Measurements
 
-MEASUREMENTS
+The simulator's `scale_profile` with its defaults: the production sale on 64 servers. One run each. Latencies are p50 and p99 in ms.
+
+| Build | Seed | Failed | Checkout | Stock read | Cart view |
+|---|---|---|---|---|---|
+BASELINE
+| With the sequencer | 1 | 0.28% | 71, 907 | 79, 549 | 128, 910 |
+| With the sequencer | 2 | 0.01% | 63, 497 | 71, 285 | 115, 562 |
+
+Every remaining failure was a client's own refusal to send to a late server.
 
 ## Tests
 

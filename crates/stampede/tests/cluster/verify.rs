@@ -92,10 +92,14 @@ async fn move_copies(client: &Client, partition: PartitionId, servers: &[ServerI
     .await;
 }
 
+// Only a debug build has `--test-release`.
+#[cfg(debug_assertions)]
 #[tokio::test]
 async fn two_groups_of_one_partition_are_reported() {
     let mut cluster = TestCluster::start_with(|options| {
         (options.server_count, options.worker_count, options.partition_count) = (6, 1, 1);
+        // With a sequencer, the former members would lack its majority, and commit nothing.
+        options.server_arguments.push("--test-release=previous".into());
     })
     .await;
     let ids = Vec::from_iter(cluster.get_servers().iter().map(|server| server.id));

@@ -28,7 +28,7 @@ pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
 pub use self::reads::FollowerCopy;
 use self::reads::ReadShares;
-pub(crate) use self::reads::{Obstacle, list_accesses, read_rows};
+pub(crate) use self::reads::{Obstacle, has_stalled_writer, list_accesses, read_rows};
 pub(crate) use self::staged_writes::StagedWrites;
 pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};

@@ -116,7 +116,7 @@ pub struct Arguments {
     // `journal/decisions/forwarded-outputs.md`.
     #[arg(long, env = "STAMPEDE_MIN_FORWARDING_ROUND_TRIP_US", value_name = "US", default_value_t = Settings::default().min_forwarding_round_trip.as_micros() as u64)]
     min_forwarding_round_trip_us: u64,
-    /// Makes a debug build act as a later release, for tests of upgrades
+    /// Makes a debug build act as another release, for tests of upgrades
     #[cfg_attr(debug_assertions, arg(long, hide = true))]
     #[cfg_attr(not(debug_assertions), arg(skip))]
     test_release: Option<TestRelease>,
@@ -188,6 +188,8 @@ impl Arguments {
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum TestRelease {
+    /// It supports only the lowest cluster version.
+    Previous,
     /// It supports the current cluster version and the test version.
     Next,
     /// It supports only the test version.
@@ -197,6 +199,9 @@ enum TestRelease {
 impl TestRelease {
     fn get_versions(self) -> VersionRange {
         match self {
+            Self::Previous => {
+                VersionRange { max: VersionRange::SUPPORTED.min, ..VersionRange::SUPPORTED }
+            }
             Self::Next => VersionRange::TEST,
             Self::AfterNext => VersionRange { min: ClusterVersion::TEST, ..VersionRange::TEST },
         }

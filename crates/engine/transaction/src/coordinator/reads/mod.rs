@@ -38,7 +38,7 @@ use crate::coverage_marks::Mark;
 use crate::fetching::create_sequencer_error;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, ImmediateResponse};
-use crate::participant::{Obstacle, list_accesses, read_rows};
+use crate::participant::{Obstacle, has_stalled_writer, list_accesses, read_rows};
 use crate::read_budget::{CALLER_BYTES, ReadBudget, compute_read_bytes};
 use crate::slots::{Slot, Slots};
 use crate::{Departure, Messenger};
@@ -97,8 +97,6 @@ struct Read {
     check_time: Timestamp,
     overdue_count: u8,
     outdated_count: u8,
-    /// Whether an intent on its rows in the home was stalled when it began.
-    is_stalled: bool,
     trace: Trace,
 }
 
@@ -182,7 +180,6 @@ impl Reads {
             check_time: context.now,
             overdue_count: 0,
             outdated_count: 0,
-            is_stalled,
             trace: start_trace(context, execute.operations),
         };
         self.budget.charge_bytes(context, read.count_bytes(), awaits_outage)?;
@@ -477,6 +474,10 @@ impl Read {
         if self.fetch.is_some() {
             return create_sequencer_error(context.messenger.turn);
         }
+        let is_stalled = self.waiter.is_some() && {
+            let accesses = list_accesses(context.primary.get_state(), self.plan.get_request());
+            has_stalled_writer(context, &accesses)
+        };
         let (code, cause) = match self.parts.find_unresponsive_partition(context) {
             Some(partition) => (
                 ErrorCode::Unavailable,
@@ -484,7 +485,7 @@ impl Read {
                     "partition {partition} did not answer, or an undecided transaction had locked its rows"
                 ),
             ),
-            None if self.is_stalled => (
+            None if is_stalled => (
                 ErrorCode::Unavailable,
                 "a row was locked by a transaction whose home is unavailable".to_owned(),
             ),

@@ -7,6 +7,7 @@ mod follower;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use stampede_mutation::is_mutated;
+use stampede_partition::execution::Access;
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadRequest};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::result::write_failure_result;
@@ -27,6 +28,12 @@ use crate::slots::{Slot, Slots};
 
 /// The partition of a share, its home, and the pass of its read.
 type ShareId = (PartitionId, PartitionId, AttemptId);
+
+/// Returns whether an intent that conflicts with `accesses` has an unavailable home.
+pub(crate) fn has_stalled_writer(context: &Context, accesses: &[Access]) -> bool {
+    let reader = Requester { partition: context.service.partition, ..Requester::default() };
+    accesses.iter().any(|access| context.locks.test_holders(access, &reader) == Verdict::Stalled)
+}
 
 struct WaitingShare {
     home: Address,
@@ -138,9 +145,7 @@ impl ReadShares {
             Err(Obstacle::OverdueRow) => ReadMessage::Overdue,
             Err(Obstacle::OverdueRange | Obstacle::LargeRows) => ReadMessage::NeedsLocks,
             Err(Obstacle::PendingWrite) => {
-                let reader = Requester { partition, ..Requester::default() };
-                let is_stalled = (accesses.iter())
-                    .any(|access| context.locks.test_holders(access, &reader) == Verdict::Stalled);
+                let is_stalled = has_stalled_writer(context, &accesses);
                 let byte_count = compute_read_bytes(1, operations.len());
                 if let Err(error) = self.budget.charge_bytes(context, byte_count, is_stalled) {
                     let refusal = ImmediateMessage::Read(ReadMessage::Failed(error));
