@@ -33,11 +33,13 @@ The simulator's `scale_profile` with its defaults: the production sale on 64 ser
 
 | Build | Seed | Failed | Checkout | Stock read | Cart view |
 |---|---|---|---|---|---|
-BASELINE
+| The commit before, with cuts | 1 | 1.48% | 155, 1,379 | 156, 1,050 | 462, 1,843 |
+| The commit before, with cuts | 2 | 0.46% | 152, 961 | 238, 902 | 510, 1,382 |
 | With the sequencer | 1 | 0.28% | 71, 907 | 79, 549 | 128, 910 |
 | With the sequencer | 2 | 0.01% | 63, 497 | 71, 285 | 115, 562 |
 
-Every remaining failure was a client's own refusal to send to a late server.
+Every remaining failure was a client's own refusal to send to a late server. The packets fell by 22%, and the feeds' lag from 1.2 to 0.5 s at the p99.
+A write of one partition now awaits a fetch, and its median rose from 42 to 50 ms.
 
 ## Tests
 
