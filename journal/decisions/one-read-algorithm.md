@@ -41,6 +41,14 @@ The simulator's `scale_profile` with its defaults: the production sale on 64 ser
 Every remaining failure was a client's own refusal to send to a late server. The packets fell by 22%, and the feeds' lag from 1.2 to 0.5 s at the p99.
 A write of one partition now awaits a fetch, and its median rose from 42 to 50 ms.
 
+## What became worse
+
+A transaction on one partition now has two round trips among the servers: its fetch, and its round.
+
+- **Growing inbound queues.** If the delay of a server's inbound links grows by 3 s in each second, each trip multiplies a request's age by four. The followers take over
+  after 1.0 s, and the client reaches them after 2.3 s. Until then only late commits arrive: every 0.3 s with two inbound trips, but after 1.28 s with three. That exceeds P4, and is a known issue.
+- **Tests with 1 ms of CPU for each read** exceed their bound of 10 ms at a lower load: the test of headroom runs at 77% instead of 87%.
+
 ## Tests
 
 The model in `tests/model` now describes these rules, and has a counterexample for each clause. The scenarios of real-time order, feed order under skew,

@@ -119,8 +119,7 @@ impl<'a> PageReader<'a> {
         mut reserve_bytes: impl FnMut(usize) -> Result<(), Error>,
     ) -> Result<FeedPage, Error> {
         // A batch counts for at most its timeout, so that a pause of this process does not end the call.
-        let (mut stall_duration, mut round_count) =
-            (Duration::ZERO, usize::from(self.cursor.next_index == 0));
+        let (mut stall_duration, mut round_count) = (Duration::ZERO, 0);
         let (runtime, timeout) =
             (self.client.get_runtime(), self.client.get_settings().get_partition_timeout());
         loop {
@@ -135,6 +134,12 @@ impl<'a> PageReader<'a> {
             );
             let has_polls =
                 requests.is_empty() || delay.is_zero() && self.may_poll_beside_fetches();
+            let delay = if has_polls { delay } else { Duration::ZERO };
+            // The first round may have begun in an earlier call.
+            let has_timed_out = stall_duration + delay >= timeout && round_count >= 2;
+            if let Some(error) = self.last_error.take_if(|_| has_timed_out) {
+                return Err(error);
+            }
             if has_polls {
                 if !delay.is_zero() {
                     runtime.start_timer(delay).await;
@@ -144,7 +149,8 @@ impl<'a> PageReader<'a> {
             }
             let ends_round = has_polls && self.cursor.next_index == 0;
             round_count += usize::from(ends_round);
-            let remaining_time = timeout.checked_sub(stall_duration).filter(|time| !time.is_zero());
+            let remaining_time =
+                timeout.checked_sub(stall_duration + delay).filter(|time| !time.is_zero());
             // On a slow link, any response can wait behind the changes of a fetch, whose size suits its own timeout.
             let max_timeout =
                 if fetch_bytes > 0 { Duration::MAX } else { remaining_time.unwrap_or(timeout) };
@@ -165,12 +171,6 @@ impl<'a> PageReader<'a> {
             stall_duration += runtime.measure_elapsed(start_time).min(RESPONSE_TIMEOUT);
             if self.unconfirmed_partitions.len() < unconfirmed_count {
                 stall_duration = Duration::ZERO;
-            }
-            // The first round may have begun in an earlier call.
-            if let Some(error) =
-                self.last_error.take_if(|_| stall_duration >= timeout && round_count >= 2)
-            {
-                return Err(error);
             }
         }
     }

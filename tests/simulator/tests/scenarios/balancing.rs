@@ -333,7 +333,8 @@ fn slow_commits_move_partitions_before_requests_queue() {
     let mut simulation = create_cluster(6, 1);
     let hot = list_primaries(&simulation, ServerId(2));
     for peer in simulation.list_servers() {
-        simulation.delay_link(ServerId(2), peer, Duration::from_millis(3));
+        // A read crosses this link twice: for its fetch, and for its round.
+        simulation.delay_link(ServerId(2), peer, Duration::from_micros(1500));
     }
     let slow_duration = run_reads(&mut simulation, &hot, 0.96, Duration::from_secs(3));
     assert_eq!(slow_duration, Duration::ZERO);

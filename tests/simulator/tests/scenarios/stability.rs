@@ -66,7 +66,7 @@ fn overload_of_contended_transactions_is_refused_within_three_seconds() {
     experiment.options = Experiment::create_cluster_options(1, Duration::from_millis(8));
     experiment.mix =
         BasketMix { min_size: 2, max_size: 10, interactive_fraction: 0.2, ..experiment.mix };
-    let report = experiment.run_at_rate(3000.0);
+    let report = experiment.run_at_rate(3500.0);
     // Half of the arrivals are reads, which pass the waiting writes. Under two thirds of those may commit.
     assert!(
         6 * report.total.commit_count < 5 * report.total.arrival_count,

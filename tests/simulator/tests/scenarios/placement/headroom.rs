@@ -12,7 +12,7 @@ use crate::support::HOME;
 
 #[test]
 fn load_verdict_matches_the_latency_after_the_loss() {
-    for (load, is_expected_to_fit) in [(1.3, true), (2.6, false)] {
+    for (load, is_expected_to_fit) in [(1.3, true), (2.3, false)] {
         let mut simulation = create_cluster(3, 1);
         let partitions = simulation.list_partitions();
         let duration = Duration::from_secs(3);
