@@ -11,7 +11,6 @@ use stampede_protocol::{Consistency, Row, Scan, Transaction};
 use stampede_sim::{Options, Simulation};
 
 use super::{create_read, decode_balances, start_read};
-use crate::majority::assert_for_most_seeds;
 use crate::support::*;
 
 /// The 99th percentiles of the latencies of one run.
