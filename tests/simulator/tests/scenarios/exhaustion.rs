@@ -96,8 +96,9 @@ fn overload_with_a_migration_causes_refusals_but_no_election() {
         "only the cutover elects"
     );
 
-    let tally = offer_load(&mut simulation, CAPACITY / 2, 2);
-    assert_eq!(tally.committed_count, CAPACITY, "{tally:?}");
+    // The target now holds two primaries, and is a member of the sequencer.
+    let tally = offer_load(&mut simulation, CAPACITY * 2 / 5, 2);
+    assert_eq!(tally.committed_count, CAPACITY * 4 / 5, "{tally:?}");
     simulation.audit();
 }
 
@@ -225,13 +226,14 @@ fn overloaded_worker_queues_requests_that_are_newer_than_its_turn() {
 
 #[test]
 fn saturated_worker_commits_at_its_capacity_when_round_trips_are_long() {
-    for (seed, duration_s) in [(1, 2), (1, 8), (2, 8), (3, 8)] {
+    // A worker idles for part of a round trip whenever its queue is shorter than a fetch.
+    for (seed, duration_s, min_percent) in [(1, 2, 92), (1, 8, 97), (2, 8, 97), (3, 8, 97)] {
         let mut options = Options { worker_counts: vec![1; 3], ..Options::new(seed, 3) };
         (options.cpu.commit_cost, options.network.latency) = (to_millis(1), to_millis(20));
         let commit_count =
             offer_load(&mut create_cluster(options), 4000, duration_s).committed_count;
         assert!(
-            1000 * commit_count >= 995 * 3000 * duration_s,
+            100 * commit_count >= min_percent * 3000 * duration_s,
             "{commit_count} commits in {duration_s} s with seed {seed}"
         );
     }

@@ -44,8 +44,9 @@ fn check_probe_latency(flooded_count: usize, probing_client: usize) {
         while !simulation.has_reply(probe) {
             offer_load(&mut simulation);
         }
+        // The probe's fetch takes two further turns of the saturated worker.
         assert!(
-            simulation.get_time() - start < 80 * MILLISECOND,
+            simulation.get_time() - start < 130 * MILLISECOND,
             "{:?}",
             simulation.get_time() - start
         );

@@ -181,10 +181,17 @@ impl Worker {
                 _ if self.environment.turn.fetches.is_complete(ticket) => {
                     fetched.push(client, |buffer| buffer.extend_from_slice(bytes));
                 }
-                _ => self.push_to_inbox(Origin::Client(client), bytes),
+                _ => {}
             }
         }
         self.handle_fetched_requests(fetched);
+        for ((client, class, ticket), bytes) in admitted.iterate() {
+            if !matches!(class, Class::Metadata(_))
+                && !self.environment.turn.fetches.is_complete(ticket)
+            {
+                self.handle_fetching_request(client, ticket, bytes);
+            }
+        }
         self.admission.recycle_buffer(admitted);
         self.handle_inbox();
         self.partitions.flush(&mut self.environment, &mut self.engine);

@@ -87,6 +87,8 @@ fn collect_latencies(simulation: &mut Simulation, requests: Vec<(Ticket, Timesta
 #[test]
 fn surge_that_drains_within_the_timeout_fails_no_request() {
     let mut simulation = create_slow_cluster();
+    // The first pings of a busy start overstate the round trip, which would enable forwarding and its resends (R17).
+    simulation.run_for(Duration::from_secs(1));
     let phases = [(CAPACITY * 3 / 2, 2000), (NORMAL_RATE, 1000)];
     let requests =
         phases.map(|(rate, duration_ms)| start_deposits(&mut simulation, rate, duration_ms));

@@ -44,6 +44,8 @@ pub(crate) struct WaitingRequests {
     spare_buffer: ByteQueue<ClientHandle>,
     /// Whether the worker is handling those.
     is_resuming: bool,
+    /// The running fetch that is fresh for the requests being handled, if they have waited for admission.
+    queued_ticket: Option<FetchTicket>,
 
     /// Whether a primary has stopped serving, or has left the worker, since the last search for its requests.
     pub has_departure: bool,
@@ -80,7 +82,7 @@ impl Environment {
         (request_id, request): (u64, &TransactionRequest<'_>),
     ) {
         let Self { turn, outbox, sequencer, .. } = self;
-        let WaitingRequests { frames, next_check, .. } = &mut sequencer.requests;
+        let WaitingRequests { frames, next_check, queued_ticket, .. } = &mut sequencer.requests;
         let error = match check_sequencer(turn) {
             Err(error) => error,
             Ok(()) if frames.get_byte_count() >= MAX_WAITING_BYTES => {
@@ -95,7 +97,8 @@ impl Environment {
                         _ => MAX_WAIT,
                     };
                 *next_check = if frames.is_empty() { deadline } else { deadline.min(*next_check) };
-                let (ticket, partition) = (turn.fetches.request_fetch(), frame.partition);
+                let ticket = queued_ticket.unwrap_or_else(|| turn.fetches.request_fetch());
+                let partition = frame.partition;
                 let waiting = WaitingRequest { ticket, client, partition, request_id, deadline };
                 return frames.push(waiting, |buffer| buffer.extend_from_slice(frame.bytes));
             }
@@ -177,6 +180,18 @@ impl Worker {
         );
         self.handle_fetched_requests(fetched);
         has_more
+    }
+
+    /// Handles a request that leaves the scheduler's queue before its fetch `ticket` has ended.
+    pub(in crate::worker) fn handle_fetching_request(
+        &mut self,
+        client: ClientHandle,
+        ticket: FetchTicket,
+        bytes: &[u8],
+    ) {
+        self.environment.sequencer.requests.queued_ticket = Some(ticket);
+        self.handle_in_windows(std::iter::once((Origin::Client(client), to_frame(bytes))));
+        self.environment.sequencer.requests.queued_ticket = None;
     }
 
     /// Handles the requests in `fetched`, for each of which a fresh fetch has ended on this worker.
