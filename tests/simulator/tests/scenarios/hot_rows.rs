@@ -248,6 +248,11 @@ fn scan_waits_only_for_an_insert_that_it_would_return() {
     let mut insert = create_checkout(&[&stock.home_sku], 1);
     insert.insert(("orders", &stock.sku, "c"), &Row::new());
     stock.start_pending(&insert);
+    // A push would let the scan pass the undecided insert (R82).
+    stock.simulation.set_filter(|message| match message.body {
+        Body::Peer(PeerMessage::Commit(..)) => Verdict::Hold,
+        _ => Verdict::Deliver,
+    });
     let [first_page, all_rows] = [1, 10].map(|limit| {
         let mut scan = Transaction::new();
         scan.scan("orders", &stock.sku, &Scan::new().with_limit(limit));

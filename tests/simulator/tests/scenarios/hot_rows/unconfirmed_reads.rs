@@ -52,7 +52,10 @@ fn reservation_returns_no_unreplicated_row() {
 
 #[test]
 fn reserved_row_keeps_its_version_if_the_entry_that_applied_it_is_lost() {
-    let mut simulation = create_cluster(Options::new(2, 3));
+    let mut options = Options::new(2, 3);
+    // The filter would miss a forwarded `Commit` (R17).
+    options.settings.min_forwarding_round_trip = std::time::Duration::MAX;
+    let mut simulation = create_cluster(options);
     simulation.execute(0, &create_deposit(&simulation, &[PARTICIPANT])).unwrap();
     let mut write = create_deposit(&simulation, &[HOME]);
     let mut id = simulation.execute(0, &write).unwrap().transaction_id.unwrap();
