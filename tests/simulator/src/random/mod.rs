@@ -153,7 +153,9 @@ fn wait_for_recovery(simulation: &mut Simulation) {
     let is_recovered = |simulation: &Simulation| {
         let has_recovered =
             |&server| simulation.has_recovered(server) && !simulation.is_stopping(server);
-        simulation.is_healthy() && servers.iter().all(has_recovered)
+        simulation.is_healthy()
+            && simulation.is_sequencer_healthy()
+            && servers.iter().all(has_recovered)
     };
     let count_overruns = |simulation: &Simulation| {
         simulation.count_marks("image stream broke")
