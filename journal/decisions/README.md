@@ -58,7 +58,7 @@
 - [io_uring](io-uring.md)
 - [Keys and cursors of an earlier cluster](keys-of-an-earlier-cluster.md)
 - [Demoting only for lasting slowness](lasting-slowness.md)
-- [Late reads take no locks](late-reads.md)
+- [Late reads take no locks](late-reads.md) (superseded)
 - [Directories by layer, and mutations as switches](layout-and-mutation-switches.md)
 - [Limits on growth and on work](limits.md)
 - [Liveness apart from slowness](liveness.md)
@@ -71,8 +71,9 @@
 - [A move copies the member that it replaces](moves-copy-the-replaced-member.md)
 - [Moves on stale reports, and the tail of a sale's start](moves-on-stale-reports.md)
 - [Old data opens through one crate, and old programs no longer run](old-releases.md)
+- [One read algorithm](one-read-algorithm.md)
 - [One scheduler for each worker](one-scheduler.md)
-- [The order of additions under clock skew](order-of-additions.md)
+- [The order of additions under clock skew](order-of-additions.md) (superseded)
 - [Overload](overload.md)
 - [Failed keys are packed, and share their error](packed-failures.md)
 - [Links that fail between healthy machines](partial-partitions.md)
@@ -85,6 +86,7 @@
 - [Release builds are profile-guided](profile-guided-builds.md)
 - [A proxy on each application host](proxy.md)
 - [Readiness, signals and the log writer](readiness-and-signals.md)
+- [Reads of hot rows](reads-of-hot-rows.md)
 - [Recovery from the backups' logs](recovery-from-backup-logs.md)
 - [Replication: where the implementation departs from textbook Raft](replication.md)
 - [Resending on evidence of a loss](resends.md)
@@ -102,14 +104,14 @@
 - [The simulator, and whether its tests can fail](simulator.md)
 - [A failover beside a slow server](slow-peers.md) (superseded)
 - [Socket ownership](socket-ownership.md)
-- [Stale reads](stale-reads.md)
+- [Stale reads](stale-reads.md) (superseded)
 - [A standby backup](standby-backup.md) (removed)
 - [A standby cluster](standby.md)
-- [Strict reads without locks](strict-reads-at-cuts.md)
+- [Strict reads without locks](strict-reads-at-cuts.md) (superseded)
 - [The latency of a sustained sale](sustained-sale-latency.md)
 - [Table scans, table snapshots and archiving](table-scans.md)
 - [Templates and folded additions](templates-and-folding.md)
-- [Checking timestamps and read levels](timestamp-model.md)
+- [Checking timestamps and read levels](timestamp-model.md) (superseded)
 - [TLS records in the worker's buffers](tls-records.md)
 - [The transaction path, rebuilt](transaction-path.md)
 - [JSON, files and fuzzing](untrusted-input.md)

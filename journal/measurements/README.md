@@ -17,6 +17,7 @@
 - [Every run behind the single-machine figures](figures.md)
 - [Process tests that failed on another machine](flaky-tests.md)
 - [The independent check](independent-check.md)
+- [Three servers of two cores, with the sequencer](one-machine-with-the-sequencer.md)
 - [Driving Valkey Cluster fairly](valkey-comparison.md)
 - [Where the time goes in the production sale](where-the-time-goes-0.2.0.md)
 - [Where the time goes in release 0.3.0](where-the-time-goes-0.3.0.md)
