@@ -28,9 +28,7 @@ pub(crate) struct Activation {
 impl Activation {
     /// Discards the reports for an earlier configuration.
     pub fn handle_new_configuration(&mut self) {
-        if !is_mutated("activation-counts-old-reports") {
-            self.reports.clear();
-        }
+        self.reports.clear();
         self.next_query_time = Timestamp::default();
     }
 

@@ -67,8 +67,14 @@ pub struct Node {
 }
 
 impl Node {
-    /// Creates the node of the new `process`, whose disk holds `saved`.
-    pub fn new(process: Member, worker_count: u16, saved: SavedState) -> Self {
+    /// Creates the node of the new `process`, whose disk holds `saved`. If `is_saving_optional`, as with memory
+    /// durability, a stalled disk does not stop its member.
+    pub fn new(
+        process: Member,
+        worker_count: u16,
+        saved: SavedState,
+        is_saving_optional: bool,
+    ) -> Self {
         let incarnation = process.incarnation;
         let create_caller =
             |caller_index| Caller::new(RoundId { incarnation, caller_index, round: 0 });
@@ -76,7 +82,7 @@ impl Node {
             process,
             policy: Policy::default(),
             policy_expiry: Timestamp::default(),
-            storage: Storage::new(&saved),
+            storage: Storage::new(&saved, is_saving_optional),
             configuration: saved.configuration,
             counter: Counter::new(incarnation),
             activation: Activation::default(),
@@ -103,14 +109,14 @@ impl Node {
             self.callers.iter().map(Caller::get_carried).chain(ceiling).max().unwrap_or_default();
         SequencerStatus {
             number: self.configuration.number,
-            is_active: self.counter.is_active(),
+            is_active: self.counter.is_active() && !self.storage.is_blocking(),
             highest_tick: highest_ticks
                 .try_fold(fetched, |highest, &tick| Some(highest.max(tick?))),
         }
     }
 
     /// Returns whether the configuration names this server, but its process cannot answer yet.
-    pub fn is_activating(&self) -> bool {
+    fn is_activating(&self) -> bool {
         !self.counter.is_active() && self.configuration.has_server(self.process.server)
     }
 
@@ -217,6 +223,11 @@ impl Node {
     /// Records that the last [`NodeOutput::Save`] is durable.
     pub fn handle_saved(&mut self, clocks: Clocks) {
         self.storage.handle_saved();
+        self.resume_counter(clocks);
+    }
+
+    /// Continues what has waited for the disk.
+    fn resume_counter(&mut self, clocks: Clocks) {
         self.advance_activation(clocks);
         self.answer_deferred_requests(clocks);
     }
@@ -294,7 +305,16 @@ impl Node {
                     self.handle_message(self.process, message, clocks);
                 }
                 Some(output) => return Some(output),
-                None => return self.storage.poll_save(&self.configuration).map(NodeOutput::Save),
+                None if self.storage.poll_overdue(clocks.now) => {
+                    tracing::warn!("the save of the sequencer's ceiling is overdue");
+                    self.resume_counter(clocks);
+                }
+                None => {
+                    return self
+                        .storage
+                        .poll_save(&self.configuration, clocks.now)
+                        .map(NodeOutput::Save);
+                }
             }
         }
     }

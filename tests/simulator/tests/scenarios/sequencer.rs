@@ -13,8 +13,8 @@ use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::time::CommitTimestamp;
-use stampede_sim::{Body, DiskDamage, Message, Options, Simulation, Verdict};
-use stampede_worker::NotReady;
+use stampede_sim::{Body, DiskCondition, DiskDamage, Message, Options, Simulation, Verdict};
+use stampede_worker::{Durability, NotReady};
 
 use crate::support::*;
 
@@ -169,6 +169,36 @@ fn restarted_member_is_not_ready_until_it_is_active() {
     assert_eq!(check_readiness(&simulation), Err(NotReady::RejoiningSequencer));
     simulation.clear_filter();
     simulation.wait_until("the member is ready", |simulation| check_readiness(simulation).is_ok());
+}
+
+#[test]
+fn stalled_disks_stop_no_member_with_memory_durability() {
+    for stalled_count in [1, 2] {
+        let mut options = Options::new(1, 3);
+        options.settings.durability = Durability::Memory;
+        let mut simulation = create_loaded_cluster(options);
+        let servers = simulation.list_servers();
+        for &server in &servers[..stalled_count] {
+            simulation.set_disk_condition(server, DiskCondition::Stalled);
+        }
+        let gap = simulation.measure_commit_gap(0, Duration::from_secs(3));
+        assert!(gap < to_millis(20), "commits paused for {gap:?}");
+        simulation.kill_server(servers[2]);
+        assert_commits_continue(&mut simulation, 0);
+        simulation.audit();
+    }
+}
+
+#[test]
+fn member_whose_save_is_overdue_counts_as_missing() {
+    let mut simulation = create_cluster_with_separate_members();
+    let member = list_members(&simulation)[0];
+    simulation.set_disk_condition(member, DiskCondition::Stalled);
+    simulation.measure_commit_gap(0, Duration::from_secs(4));
+    assert_eq!(simulation.fetch_cluster_status().sequencer.unwrap().missing_members, [member]);
+    simulation.set_disk_condition(member, DiskCondition::Healthy);
+    simulation.measure_commit_gap(0, Duration::from_secs(2));
+    assert_eq!(simulation.fetch_cluster_status().sequencer.unwrap().missing_members, []);
 }
 
 #[test]

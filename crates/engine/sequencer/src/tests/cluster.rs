@@ -135,7 +135,7 @@ impl Cluster {
         let member =
             Member { server: ServerId(index as u32), incarnation: Incarnation(self.rng.random()) };
         let server = &mut self.servers[index];
-        server.process = Some((member, Node::new(member, 1, server.disk.clone())));
+        server.process = Some((member, Node::new(member, 1, server.disk.clone(), false)));
         self.call_node(index, |_, _| ());
     }
 

@@ -118,7 +118,8 @@ impl Worker {
             fetch_wait: environment.turn.fetches.measure_wait(environment.turn.now),
             is_sequencer_member: environment
                 .sequencer
-                .is_active_member(environment.turn.member.server),
+                .is_member_active(environment.turn.member.server)
+                == Some(true),
             events: environment.turn.marks.get_counts().clone(),
             transactions: transaction::Counters {
                 shed_count: self.engine.statistics.counters.shed_count + self.admission.shed_count,

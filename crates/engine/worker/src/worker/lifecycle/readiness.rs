@@ -54,7 +54,7 @@ pub enum NotReady {
     /// A partition could not lose another server.
     #[error("partition {0} lacks a current copy, or is changing its members")]
     MissingCopy(PartitionId),
-    /// It is a member of the sequencer, and has too few reports of the others to answer (R84).
+    /// It is a member of the sequencer, and lacks the reports of the others (R84) or a saved ceiling (R71).
     #[error("the server has not rejoined the sequencer")]
     RejoiningSequencer,
     /// It has no recent verdict of the planner.
@@ -142,7 +142,9 @@ impl Worker {
         if let Some(failure) = partitions.replica_failure.or(partitions.route_failure) {
             return Err(failure);
         }
-        if let (_, true) = self.environment.sequencer.inspect_node() {
+        if self.environment.sequencer.is_member_active(self.environment.turn.member.server)
+            == Some(false)
+        {
             return Err(NotReady::RejoiningSequencer);
         }
         match self.agent.get_redundancy(&self.environment) {

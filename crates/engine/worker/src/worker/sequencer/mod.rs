@@ -11,6 +11,7 @@ use stampede_base::{FetchQueue, FetchTicket, TimestampSource};
 use stampede_mutation::is_mutated;
 use stampede_protocol::admin::ClusterPlan;
 use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::{ClusterId, PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::sequencer::{
@@ -88,15 +89,15 @@ impl SequencerLink {
         }
     }
 
-    /// Returns the server's newest configuration, and whether it names this server before that is active.
-    pub fn inspect_node(&self) -> (SequencerConfiguration, bool) {
-        let node = self.shared.lock_node();
-        (node.get_configuration().clone(), node.is_activating())
+    /// Returns the server's newest configuration.
+    pub fn get_configuration(&self) -> SequencerConfiguration {
+        self.shared.lock_node().get_configuration().clone()
     }
 
-    pub fn is_active_member(&self, server: ServerId) -> bool {
+    /// Returns whether the member of `server`, which is this one, can answer fetches, or `None` if it is no member.
+    pub fn is_member_active(&self, server: ServerId) -> Option<bool> {
         let node = self.shared.lock_node();
-        node.get_configuration().has_server(server) && !node.is_activating()
+        node.get_configuration().has_server(server).then(|| node.get_status().is_active)
     }
 
     pub fn get_status(&self) -> SequencerStatus {
@@ -113,8 +114,15 @@ pub(super) fn load_node(
         options.sequencer_record.as_deref().map(decode::<(ClusterId, SavedState)>).transpose()?;
     let cluster_id = environment.view.cluster.map(|cluster| cluster.id);
     let saved = record.filter(|(id, _)| Some(*id) == cluster_id).unwrap_or_default().1;
-    let create_node =
-        || Mutex::new(Node::new(environment.turn.member, options.info.worker_count, saved));
+    let is_saving_optional = environment.turn.settings.durability == Durability::Memory;
+    let create_node = || {
+        Mutex::new(Node::new(
+            environment.turn.member,
+            options.info.worker_count,
+            saved,
+            is_saving_optional,
+        ))
+    };
     options.sequencer.0.get_or_init(create_node);
     Ok(())
 }
@@ -136,7 +144,7 @@ pub(super) fn create_sequencer(plan: &ClusterPlan, environment: &mut Environment
 impl Environment {
     /// Returns the newest configuration of the sequencer that the server knows, and its part in that.
     pub fn inspect_sequencer(&self) -> (SequencerConfiguration, SequencerStatus) {
-        (self.sequencer.inspect_node().0, self.sequencer.get_status())
+        (self.sequencer.get_configuration(), self.sequencer.get_status())
     }
 
     /// Runs `call` on the server's node, and carries out the node's output.

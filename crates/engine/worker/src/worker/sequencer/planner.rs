@@ -33,7 +33,7 @@ impl PlannerLink {
         if self.uncommitted.is_some() || !planner.is_sequencer_step_due() {
             return;
         }
-        let (current, _) = sequencer.inspect_node();
+        let current = sequencer.get_configuration();
         match planner.plan_sequencer_step(&current) {
             Some(SequencerAction::Fetch(carried)) => {
                 turn.fetches.carry_timestamp(carried.to_timestamp());
