@@ -1,6 +1,6 @@
 # Commit timestamps
 
-Date: 2027-01-09. Area: transactions. Status: current.
+Date: 2027-01-09. Area: transactions. Status: superseded by [the sequencer](sequencer.md).
 
 One hybrid logical clock gives the serial order and the commit time.
 
