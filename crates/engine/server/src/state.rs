@@ -197,8 +197,19 @@ impl ServerState {
     }
 
     fn record_peer_address(&self, peer: &ServerInfo) {
+        self.update_peer_addresses(|addresses| {
+            drop(addresses.insert(peer.id, peer.address.clone()))
+        });
+    }
+
+    /// Ends the dials to a removed `server`, and frees the file descriptors that were reserved for it.
+    pub fn forget_peer(&self, server: ServerId) {
+        self.update_peer_addresses(|addresses| drop(addresses.remove(&server)));
+    }
+
+    fn update_peer_addresses(&self, update: impl FnOnce(&mut FxHashMap<ServerId, String>)) {
         let mut addresses = self.lock_peer_addresses();
-        addresses.insert(peer.id, peer.address.clone());
+        update(&mut addresses);
         let client_count = self.budgets.compute_gateway_client_count(addresses.len() + 1);
         self.gateway_client_count.store(client_count, Ordering::Relaxed);
     }

@@ -210,6 +210,7 @@ impl WorkerLoop {
             let is_memory_scarce = self.state.is_memory_scarce.load(Ordering::Relaxed);
             connections.sweep_connections(now, is_memory_scarce, self.state.info.worker_count);
             self.io.network.open_next_links(&self.core);
+            self.io.network.forget_removed_servers(&self.core);
             self.next_sweep = now + SWEEP_INTERVAL;
         }
     }

@@ -34,6 +34,8 @@ pub(super) struct Network {
     links: FxHashMap<ServerId, Link>,
     /// The servers to dial at the end of the turn, each with its number of failed dials.
     pending_dials: Vec<(ServerId, u32)>,
+    /// The servers of the routing table at the last sweep.
+    routed_servers: Vec<ServerId>,
 }
 
 impl Network {
@@ -53,6 +55,7 @@ impl Network {
             multiplexers: Multiplexers::default(),
             links: FxHashMap::default(),
             pending_dials: Vec::new(),
+            routed_servers: Vec::new(),
         }
     }
 
@@ -143,6 +146,15 @@ impl Network {
             servers.into_iter().for_each(|server| self.send_to_peer(server, &[]));
             self.start_dials(core);
         }
+    }
+
+    /// Forgets the servers that have left the routing table. One that was never in it may be about to join.
+    pub fn forget_removed_servers(&mut self, core: &Worker) {
+        let servers = &core.get_routing().servers;
+        for server in self.routed_servers.drain(..).filter(|id| !servers.contains_key(id)) {
+            self.state.forget_peer(server);
+        }
+        self.routed_servers.extend(servers.keys());
     }
 
     pub fn start_dials(&mut self, core: &Worker) {
