@@ -234,7 +234,7 @@ fn write_partitions(writer: &mut MetricWriter, statuses: &[WorkerStatus]) -> fmt
     let help = "Primaries that are fenced for a switchover";
     writer.write_value("fenced_partitions", help, sum_workers(|s| s.core.fenced_count))?;
     let closed_count = sum_workers(|s| s.core.awaiting_restore_count);
-    // Only the planner knows of a partition that has no running copy.
+    // The planner knows of a partition that has no running copy, and without one the other servers do.
     let primaryless_count =
         sum_workers(|s| s.core.primaryless_count).max(sum_workers(|s| s.core.unreported_count));
     let healthy_count =
@@ -244,8 +244,7 @@ fn write_partitions(writer: &mut MetricWriter, statuses: &[WorkerStatus]) -> fmt
         (PartitionState::Degraded, sum_workers(|s| s.core.degraded_count)),
         (PartitionState::Unavailable, primaryless_count + closed_count),
     ];
-    let help =
-        "Partitions, counted by the primary, or without one by each running copy and the planner";
+    let help = "Partitions, counted by the primary, or without one by each server that knows of it";
     writer.write_series("partitions", "state", help, series)
 }
 

@@ -13,6 +13,7 @@ use stampede_protocol::standby::Role;
 use stampede_store::Store;
 
 use super::Worker;
+use super::lifecycle::isolation::count_lost_partitions;
 use crate::transaction;
 
 /// The state of one worker at one instant.
@@ -26,7 +27,8 @@ pub struct WorkerMetrics {
     pub primaryless_count: u64,
     /// Whether the routing table names the primary of any data partition.
     pub has_routed_primary: bool,
-    /// On the planner's worker, the partitions for which no primary reports, even those without a copy.
+    /// On the planner's worker, the partitions for which no primary reports, even those without a copy. Without a
+    /// planner, on the first worker of each server, those whose servers it all suspects.
     pub unreported_count: u64,
     /// The primaries that refuse requests until they are restored.
     pub awaiting_restore_count: u64,
@@ -113,7 +115,10 @@ impl Worker {
                 .any(|route| route.primary.is_some()),
             unreported_count: (self.partitions.get(PartitionId::SYSTEM))
                 .and_then(|partition| partition.get_planner())
-                .map_or(0, |planner| planner.count_unreported_partitions()),
+                .map_or_else(
+                    || count_lost_partitions(environment),
+                    |planner| planner.count_unreported_partitions(),
+                ),
             fetch_count: environment.turn.fetches.get_last_started().0,
             fetch_wait: environment.turn.fetches.measure_wait(environment.turn.now),
             is_sequencer_member: environment

@@ -96,6 +96,37 @@ fn planner_counts_a_partition_without_a_running_copy() {
 }
 
 #[test]
+fn each_server_counts_the_partitions_that_are_lost_with_the_planner() {
+    let options =
+        Options { partition_count: 36, scatter_width: 4, zone_count: 3, ..Options::new(1, 9) };
+    let mut simulation = create_cluster(options);
+    let lost_servers = simulation.get_members(PartitionId::SYSTEM);
+    let is_lost = |id: &PartitionId| {
+        simulation.get_members(*id).iter().all(|member| lost_servers.contains(member))
+    };
+    let lost_count = PartitionId::iterate_all(36).filter(is_lost).count() as u64;
+    assert!(lost_count > 1, "the system partition has a copyset of its own");
+    let assert_counts = |simulation: &mut Simulation, expected_count| {
+        simulation.run_for(Duration::from_secs(10));
+        for _ in 0..30 {
+            simulation.run_for(Duration::from_secs(1));
+            for server in
+                simulation.list_servers().into_iter().filter(|id| !lost_servers.contains(id))
+            {
+                let counts = simulation
+                    .iterate_workers(server)
+                    .map(|worker| worker.get_metrics().unreported_count);
+                assert_eq!(counts.sum::<u64>(), expected_count, "server {server}");
+            }
+        }
+    };
+    lost_servers.into_iter().for_each(|server| simulation.cut_power(server));
+    assert_counts(&mut simulation, lost_count);
+    lost_servers.into_iter().for_each(|server| simulation.start_server(server));
+    assert_counts(&mut simulation, 0);
+}
+
+#[test]
 fn no_server_is_ready_without_a_running_copy_of_the_system_partition() {
     let mut simulation = create_cluster(Options { partition_count: 2, ..Options::new(1, 6) });
     let (survivors, lost_servers) = ([1, 2, 3].map(ServerId), [4, 5, 6].map(ServerId));

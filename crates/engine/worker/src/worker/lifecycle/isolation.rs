@@ -1,6 +1,7 @@
-//! Whether a server reaches any peer.
+//! Whether a server reaches any peer, and the planner.
 
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::routing::Route;
 
 use crate::Environment;
 
@@ -16,6 +17,22 @@ pub(super) fn is_isolated(environment: &Environment) -> bool {
     }
     peers.iterate_suspected(turn.now).next().is_some()
         && peers.iterate_responsive(turn.now).next().is_none()
+}
+
+/// Returns the number of partitions whose servers the worker all suspects, if no planner can count them. Worker 0
+/// probes the servers of the system partition while its reports are unanswered.
+pub(crate) fn count_lost_partitions(environment: &Environment) -> u64 {
+    let Environment { view, peers, turn, .. } = environment;
+    let count_running =
+        |route: &Route| route.replicas.iter().filter(|&&id| !peers.is_suspected(id)).count();
+    let system_route = view.routing.get_route(PartitionId::SYSTEM);
+    let is_planner_lost =
+        system_route.is_some_and(|route| 2 * count_running(route) < route.replicas.len());
+    if turn.worker_index != 0 || !is_planner_lost || is_isolated(environment) {
+        return 0;
+    }
+    let is_lost = |route: &&Route| !route.replicas.is_empty() && count_running(route) == 0;
+    view.routing.routes.iter().filter(is_lost).count() as u64
 }
 
 /// Pings a few peers if the worker shares no partition with any. Call it for each report.
