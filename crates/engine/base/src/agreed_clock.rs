@@ -13,7 +13,7 @@
 //!   A slow first pong of a connection does not suffice.
 //! - Without recent samples a worker follows its host's drift but no step, and one without copies discards its time.
 //!
-//! Below cluster version 2, each host's clock is trusted, and below version 3 there is no reference.
+//! Below cluster version 3 there is no reference.
 //!
 //! Each clock is held as an *offset*: its Unix time minus this worker's monotonic time, in microseconds. A step of
 //! a clock changes its offset, so a sample of a peer also exposes a later step of the host's clock.
@@ -92,17 +92,6 @@ struct Agreement {
     updated_at: Timestamp,
 }
 
-impl Agreement {
-    fn from_offset(offset_us: i64, now: Timestamp) -> Self {
-        Self {
-            median_us: offset_us,
-            fallback_us: offset_us,
-            verified_us: offset_us,
-            updated_at: now,
-        }
-    }
-}
-
 /// Compares the clock of the host with those of the peers.
 #[derive(Default)]
 pub struct AgreedClock {
@@ -158,11 +147,6 @@ impl AgreedClock {
     #[inline]
     pub fn has_agreement(&self) -> bool {
         self.agreement.is_some()
-    }
-
-    /// Accepts the host's clock at `now` unchecked, in a cluster whose version exchanges no readings.
-    pub fn trust_host(&mut self, now: Timestamp) {
-        self.agreement = Some(Agreement::from_offset(self.get_host_offset(now), now));
     }
 
     /// Returns whether there is an agreement that no recent sample supports.

@@ -96,6 +96,8 @@ fn failover_delays_expiry_only_slightly() {
 #[test]
 fn put_clears_an_expiry_time_and_update_keeps_it() {
     let mut simulation = create_cluster(4, 4);
+    // Until the servers have calibrated their clocks, rows expire a few milliseconds late.
+    simulation.run_for(2 * SECOND);
     let mut writes = Transaction::new();
     for index in 0..3000 {
         writes.put(("holds", "cart", &format!("{index:04}")), &Row::new()).set_ttl_ms(10);

@@ -282,7 +282,8 @@ fn late_execute_starts_over_on_another_worker() {
         assert!(simulation.run_until(to_millis(100), has_worker));
         let initial_worker = find_home_worker(&simulation);
         simulation.run_for(to_millis(1000));
-        assert!(simulation.run_until(to_millis(120_000), |simulation| {
+        // A turn of the idle worker moves the home with a probability of 0.3%.
+        assert!(simulation.run_until(to_millis(1_200_000), |simulation| {
             has_worker(simulation) && find_home_worker(simulation) != initial_worker
         }));
         let result = script.send_execute(&mut simulation);

@@ -6,7 +6,6 @@ use stampede_protocol::Consistency;
 use stampede_protocol::client::{
     NOTIFICATION_ID, Request, RequestBody, ResponseBody, SOURCE_CLUSTERS_GROUP,
 };
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, FrameError, RELEASE_MISMATCH_HINT};
@@ -187,9 +186,8 @@ impl Worker {
         let environment = &mut self.environment;
         match message {
             PeerMessage::Ping(heartbeat) => {
-                let Environment { turn, view, outbox, .. } = environment;
-                let wall_clock = (view.cluster_version >= ClusterVersion::SECOND)
-                    .then(|| turn.agreed_clock.create_reading(turn.now, &turn.settings));
+                let Environment { turn, outbox, .. } = environment;
+                let wall_clock = Some(turn.agreed_clock.create_reading(turn.now, &turn.settings));
                 let pong = PeerMessage::Pong(Heartbeat { wall_clock, ..heartbeat });
                 outbox.send_immediately(sender.server, &pong);
             }

@@ -16,7 +16,6 @@ use std::time::Duration;
 use stampede_base::output_budget::count_output_bytes;
 use stampede_base::{DiskBatch, Pressure, select_panel};
 use stampede_mutation::is_mutated;
-use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 
@@ -124,10 +123,7 @@ impl Worker {
         let queue_delay = self.get_queue_delay();
         self.ingress.queue_delay.advance_period(now);
         let pause = now - self.environment.turn.start_time;
-        let Environment { turn, view, .. } = &mut self.environment;
-        if view.cluster.is_some() && view.cluster_version < ClusterVersion::SECOND {
-            turn.agreed_clock.trust_host(now);
-        }
+        let turn = &mut self.environment.turn;
         turn.advance_time(now);
         turn.start_time = now;
         let network_delay = self.get_network_delay().max(pressure.network_delay);
@@ -172,7 +168,9 @@ impl Worker {
         let Environment { turn, view, peers, outbox, events, .. } = &mut self.environment;
         peers.check_peers(turn.now, &turn.settings, outbox);
         let has_peers = || peers.iterate_responsive(turn.now).next().is_some();
-        if turn.agreed_clock.take_first_request(has_peers) {
+        if turn.agreed_clock.take_first_request(has_peers)
+            || turn.lifetime_clock.take_sample_request(turn.now, &turn.settings)
+        {
             for server in peers.iterate_responsive(turn.now) {
                 peers.send_ping(server, turn.now, outbox);
             }
@@ -201,15 +199,16 @@ impl Worker {
         view.limits.expire_notices(turn.now);
         let notice_deadline = self.limit_notifier.send_due_notices(&self.partitions, turn, outbox);
         self.partitions.inject_move(&mut self.environment, &mut self.engine);
-        notice_deadline.min(shutdown_deadline)
+        notice_deadline
+            .min(shutdown_deadline)
+            .min(self.environment.turn.lifetime_clock.get_deadline())
     }
 
     /// A worker without copies pings nobody, so its agreed time would diverge (R70).
     /// This follows the partitions' timeouts, which watch their peers again after a pause.
     fn discard_unused_clock_agreement(&mut self) {
-        let Environment { turn, view, peers, .. } = &mut self.environment;
+        let Environment { turn, peers, .. } = &mut self.environment;
         if turn.agreed_clock.is_agreement_stale(turn.now)
-            && view.cluster_version >= ClusterVersion::SECOND
             && !peers.has_watched_peer(turn.start_time)
             && self
                 .partitions
