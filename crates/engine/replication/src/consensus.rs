@@ -754,7 +754,10 @@ fn has_prompt_quorum(copy: &LocalCopy, View { peers, .. }: View<'_>) -> bool {
 fn is_vote_in_flight(copy: &LocalCopy, view: View<'_>) -> bool {
     let Some(candidate) = copy.hard_state.vote else { return false };
     let settings = &view.turn.settings;
-    let round_trip = view.peers.estimate_round_trip(candidate.server);
+    let round_trip = match is_mutated("vote-timeout-is-fixed") {
+        false => view.peers.estimate_round_trip(candidate.server),
+        true => settings.failure_timeout,
+    };
     candidate != view.turn.member
         && view.peers.is_live(candidate)
         && copy.log.get_last_position().epoch < copy.get_epoch()

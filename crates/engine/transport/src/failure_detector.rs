@@ -258,7 +258,7 @@ impl FailureDetector {
         (peer.last_heard, peer.last_frame, peer.unanswered_ping_count) = (now, now, 0);
         let previous = peer.incarnation.replace(member.incarnation);
         if previous != Some(member.incarnation) {
-            peer.is_stopping = false;
+            peer.forget_process();
             self.has_changed = true;
         }
     }
@@ -422,10 +422,8 @@ impl FailureDetector {
     fn suspect_silent_peers(&mut self, now: Timestamp, settings: &Settings, outbox: &mut Outbox) {
         for (&server, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_monitored(now)) {
             let silence = now - peer.last_heard;
-            // A ping leaves at the end of its turn, so only a second one proves that the peer had time
-            // to answer.
-            let is_silent =
-                silence >= peer.compute_silence_timeout(settings) && peer.unanswered_ping_count > 1;
+            peer.observe_noise(now, settings);
+            let is_silent = peer.is_silent_for(peer.compute_silence_timeout(settings), now);
             let unanswered_time =
                 now - peer.awaited_since.unwrap_or(now).max(peer.get_last_progress());
             let progress_timeout = settings.get_progress_timeout().max(2 * peer.last_round_trip);

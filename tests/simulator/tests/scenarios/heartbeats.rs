@@ -83,6 +83,22 @@ fn stalled_worker_keeps_its_roles_until_the_progress_timeout() {
 }
 
 #[test]
+fn server_that_pauses_repeatedly_causes_elections_only_once_and_still_fails_over_in_time() {
+    let (mut simulation, noisy) = (Simulation::new(Options::new(1, 3)), ServerId(2));
+    let election_counts = [(); 8].map(|()| {
+        simulation.pause_server(noisy);
+        simulation.run_for(to_millis(300));
+        simulation.resume_server(noisy);
+        simulation.run_for(Duration::from_secs(60));
+        simulation.count_marks("primary elected")
+    });
+    assert_eq!(election_counts, [election_counts[0]; 8]);
+    simulation.cut_power(noisy);
+    let gap = simulation.measure_commit_gap(0, to_millis(1500));
+    assert!(gap < to_millis(600), "commits paused for {gap:?}");
+}
+
+#[test]
 fn idle_workers_sleep_until_a_heartbeat_is_missing() {
     let mut simulation =
         create_cluster(Options { worker_counts: vec![1; 3], ..Options::new(1, 3) });

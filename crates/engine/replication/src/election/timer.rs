@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
+use stampede_mutation::is_mutated;
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::time::Timestamp;
 
@@ -135,7 +136,11 @@ impl ElectionTimer {
         let timeout =
             turn.settings.campaign_interval * VOTE_TIMEOUT_FACTOR + round_trip.unwrap_or_default();
         let doubling_count = self.failed_epoch_count.saturating_sub(1).min(MAX_VOTE_DOUBLING_COUNT);
-        self.deadline = turn.now + turn.add_jitter(timeout * (1 << doubling_count));
+        let timeout = match is_mutated("vote-timeout-is-fixed") {
+            false => timeout * (1 << doubling_count),
+            true => turn.settings.failure_timeout,
+        };
+        self.deadline = turn.now + turn.add_jitter(timeout);
     }
 
     /// Gives the election of a new epoch time to finish.

@@ -7,6 +7,11 @@ use stampede_pacing::RoundTrips;
 use stampede_protocol::id::Incarnation;
 use stampede_protocol::time::Timestamp;
 
+/// A silence that ends within this many failure timeouts shows that the peer's machine is noisy.
+const MAX_NOISE_FACTOR: u32 = 5;
+/// For this long afterward, the silence timeout is doubled.
+const NOISE_MEMORY: Duration = Duration::from_secs(300);
+
 #[derive(Default)]
 pub(super) struct Peer {
     pub incarnation: Option<Incarnation>,
@@ -17,6 +22,9 @@ pub(super) struct Peer {
 
     /// When the last frame or heartbeat arrived.
     pub last_heard: Timestamp,
+    /// `last_heard`, while the peer has been silent for most of the failure timeout since.
+    silent_since: Option<Timestamp>,
+    noisy_until: Timestamp,
     /// When the last frame arrived.
     pub last_frame: Timestamp,
     /// Whether it has said since its last pong that it hears nothing of this worker.
@@ -74,7 +82,33 @@ impl Peer {
 
     /// Returns the silence after which the peer is suspected. The gaps between arrivals grow with the delay.
     pub fn compute_silence_timeout(&self, settings: &Settings) -> Duration {
-        settings.failure_timeout.max(self.last_round_trip.saturating_sub(settings.failure_timeout))
+        let factor = if self.last_heard < self.noisy_until { 2 } else { 1 };
+        (settings.failure_timeout * factor)
+            .max(self.last_round_trip.saturating_sub(settings.failure_timeout))
+    }
+
+    /// Returns whether the peer has been silent for `timeout`. A ping leaves at the end of its turn, so only a second
+    /// one proves that it has had time to answer.
+    pub fn is_silent_for(&self, timeout: Duration, now: Timestamp) -> bool {
+        now - self.last_heard >= timeout && self.unanswered_ping_count > 1
+    }
+
+    /// Counts the peer as noisy if a silence of most of the failure timeout has ended soon.
+    pub fn observe_noise(&mut self, now: Timestamp, settings: &Settings) {
+        if self.is_silent_for(settings.failure_timeout * 3 / 4, now) {
+            self.silent_since.get_or_insert(self.last_heard);
+        } else if let Some(start) = self.silent_since.take()
+            && self.unanswered_ping_count <= 1
+            && now - start < settings.failure_timeout * MAX_NOISE_FACTOR
+        {
+            self.noisy_until = now + NOISE_MEMORY;
+        }
+    }
+
+    /// Forgets what does not apply to a new process of the peer.
+    pub fn forget_process(&mut self) {
+        (self.is_stopping, self.silent_since, self.noisy_until) =
+            (false, None, Timestamp::default());
     }
 
     /// Returns the last proof that its worker runs. A frame is one, unless the peer does not hear this worker.
