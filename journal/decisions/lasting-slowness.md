@@ -49,3 +49,18 @@ In the simulator:
 
 So one exception remains. A worker reports a burst of 250 ms in which it has run for at most a third of the time, and the planner demotes it unless others report too.
 A machine that is stalled for half of the time has such bursts by chance, and within one burst nothing tells it from a failing one. Its history does: only a worker that had lost under 3% of the previous seconds reports.
+
+## The balancer and the failure detector
+
+Without false demotions, 64 machines held 0.6 elections a second in the first 30 s of a sale, against 47 for release 0.3.0 on the same machines.
+A simulated sale on 24 such machines then showed three more sources. Each row is one run of four minutes or more, and includes the changes above it.
+
+| Source | Change | Afterward |
+|---|---|---|
+| Evenness returned the roles a minute after a move for load, and the balancer moved them again | Evenness waits until a minute after the request rate has fallen to a quarter | |
+| The burst after a stall looked like a load step, since stalls now count as idle time | A step also needs a surplus of commits over the last 500 ms, which such a burst only restores | 1 move for load after the first minute instead of 7, but about 30 reports of an overload |
+| Pressure of 100 ms counted as saturation | It takes 500 ms, except within 5 s of a load step. Without that exception, a sale that needed copies failed 116 requests | |
+| A machine that is stalled for half of the time is sometimes silent for 200 to 400 ms | A peer that has returned from a silence within a second gets twice the timeout for five minutes | Two failovers in six minutes, because only the observers of an earlier suspicion had the longer timeout |
+| The same | A silence of 150 ms counts too | No handover and no copy in ten minutes, beside about 30 suspicions of single workers |
+
+**Cost.** A power cut or a pause of such a noisy server is detected after 400 ms instead of 200. A kill resets its connections, and takes no longer.

@@ -30,6 +30,9 @@ Socket writes a second of a simulated idle server with one worker and the defaul
 |--:|--:|--:|
 | 12 | 96 | 100 |
 | 64 | 100 | 101 |
+| 480 | 97 | 97 |
+
+On real processes, without the heartbeats, the median of 12 and of 48 servers made 24 writes a second with equal clocks and 25 with skewed ones. Before, 48 servers made 38 and 227.
 
 Without the planner's answers, the 12 servers need 140. Heartbeats are 80 of the 100, or 20 for each peer. Halving them was not built: a stall of 100 ms instead of 150 would then cause elections.
 

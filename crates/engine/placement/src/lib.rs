@@ -12,6 +12,7 @@ mod moves;
 mod planner;
 mod record;
 mod redundancy;
+mod relief;
 mod reports;
 mod requests;
 mod scan;

@@ -3,7 +3,7 @@
 use stampede_protocol::admin::status::MoveReason;
 use stampede_protocol::id::{PartitionId, ServerId};
 
-use crate::cluster::{Cluster, Partition, Server};
+use crate::cluster::{BASE_WEIGHT, Cluster, Partition, Server};
 use crate::moves::PlannedMove;
 use crate::record::ServerMode;
 
@@ -78,6 +78,7 @@ impl<'a> Members<'a> {
         };
         self.partition.placement.active_move.is_some()
             || self.cluster.servers.values().any(is_target)
+            || self.iterate_targets_in_other_zones(lost).next().is_some()
     }
 
     pub fn find_draining_member(self) -> Option<ServerId> {
@@ -120,7 +121,10 @@ impl<'a> Members<'a> {
 
     /// Returns whether `target` has no copy yet, and may be given one.
     pub fn can_add_server(self, target: &Server) -> bool {
-        target.can_take_copy(self.cluster.now) && self.can_store_copy(target)
+        target.can_take_copy(self.cluster.now)
+            && self.can_store_copy(target)
+            && target.compute_data_share(self.partition.weight - BASE_WEIGHT)
+                <= self.cluster.fill_limit
     }
 
     /// Returns whether `target` has no copy yet, and the capacity for one.
@@ -159,7 +163,7 @@ impl<'a> Members<'a> {
     }
 
     /// Like [`Self::choose_target`], for a member that is lost or draining. A server that accepts no
-    /// connection takes the copy if no other one can.
+    /// connection, or is above the fill limit, takes the copy if no other one can.
     pub fn choose_required_target(self, removed: ServerId) -> Option<ServerId> {
         let Cluster { now, repair_delay, .. } = *self.cluster;
         let successor = self.find_successor(removed);
@@ -167,15 +171,39 @@ impl<'a> Members<'a> {
             return None;
         }
         self.choose_target(removed).or_else(|| {
-            let mut candidates = (self.cluster.servers.values()).filter(|target| {
+            let candidates = (self.cluster.servers.values()).filter(|target| {
                 target.can_take_required_copy(self.cluster.now)
                     && self.is_replacement_permitted(removed, target)
             });
             let can_start = self.iterate_servers().all(Server::has_copy_capacity)
                 && !candidates.clone().any(|target| self.can_add_server(target));
-            let target =
-                can_start.then(|| candidates.find(|target| target.has_copy_capacity()))??;
-            Some(target.info.id)
+            let idle = candidates.filter(|target| can_start && target.has_copy_capacity());
+            Some(find_emptiest_server(idle)?.info.id)
+        })
+    }
+
+    /// Like [`Self::choose_required_target`], for a member that is lost or full. If no permitted zone has room, the
+    /// copy goes to another one.
+    pub fn choose_urgent_target(self, removed: ServerId) -> Option<ServerId> {
+        self.choose_required_target(removed).or_else(|| {
+            let idle = self.iterate_targets_in_other_zones(removed).filter(|target| {
+                target.has_copy_capacity() && self.iterate_servers().all(Server::has_copy_capacity)
+            });
+            Some(find_emptiest_server(idle)?.info.id)
+        })
+    }
+
+    /// Iterates over the servers that could replace `removed` but for the zone rule, unless any server may without
+    /// breaking it. One that has not reported yet, or is only busy, new or stopping, is worth the delay.
+    fn iterate_targets_in_other_zones(self, removed: ServerId) -> impl Iterator<Item = &'a Server> {
+        let (now, servers) = (self.cluster.now, self.cluster.servers.values());
+        let has_permitted_target = servers.clone().any(|server| {
+            server.mode == ServerMode::Active
+                && !server.is_down(now)
+                && (server.capacity.is_none() || self.is_replacement_permitted(removed, server))
+        });
+        servers.filter(move |target| {
+            !has_permitted_target && target.can_take_copy(now) && self.can_store_copy(target)
         })
     }
 
@@ -254,4 +282,10 @@ impl<'a> Members<'a> {
         let allowed = servers.values().filter(|target| self.can_replace(removed, target));
         allowed.min_by_key(compute_cost).map(|target| target.info.id)
     }
+}
+
+fn find_emptiest_server<'a>(servers: impl Iterator<Item = &'a Server>) -> Option<&'a Server> {
+    servers.min_by(|first, second| {
+        first.compute_data_share(0).total_cmp(&second.compute_data_share(0))
+    })
 }

@@ -184,7 +184,7 @@ impl Planner {
             |server| self.messages.push((server, AgentMessage::RequestReport(None)));
         let copy_rate = self.moves.get_copy_rate();
         for transfer in self.balancer.poll_moves(&self.cluster, copy_rate, request_report) {
-            self.scanner.record_move_for_load(turn.now);
+            self.scanner.record_move_for_load(&self.cluster);
             let partition = &mut self.cluster.partitions[transfer.partition.to_index()];
             partition.worker_index = transfer.target_worker_index;
             self.moves.start_move(&mut self.cluster, transfer.partition, transfer.step);

@@ -16,6 +16,7 @@ use crate::balancer::would_add_load;
 use crate::cluster::{BASE_WEIGHT, Cluster, Server};
 use crate::members::Members;
 use crate::moves::{MoveDriver, PlannedMove};
+use crate::relief::{compute_fill_limit, needs_relief, plan_relief};
 use crate::slow_servers::choose_substitute_primary;
 
 /// The number of partitions that one step visits.
@@ -41,13 +42,12 @@ const RETURN_INTERVAL: Duration = Duration::from_secs(5);
 /// The same for taking it from a slow server, whose handovers can time out.
 const SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(750);
 /// Evenness leaves a primary role for this long after it has changed, and all of them for this long
-/// after a move for load, which skews their counts.
+/// after the end of a load for which primaries have moved, which skews their counts.
 const EVENNESS_DELAY: Duration = Duration::from_secs(60);
+/// A load has ended once the request rate has fallen to this share of it.
+const LOAD_END_FACTOR: f32 = 0.25;
 /// Primary roles are spread once no copy has moved for evenness for this long, since copies take roles along.
 const FILLING_DURATION: Duration = Duration::from_millis(600);
-/// The target of a full server's copy must then use at most this part of the share of its capacity that
-/// the source used. A smaller difference is within the error of the sizes.
-const MAX_RELIEF_SHARE_RATIO: f64 = 0.97;
 
 /// The averages over the servers that can take copies, for one step.
 struct Shares {
@@ -71,6 +71,9 @@ pub(crate) struct Scanner {
     relief_visit_count: usize,
     /// Until this time, repairs are taken to be pending.
     repairing_until: Timestamp,
+    /// The mean request rate of a partition at the last move for load, unless that load has ended or copies
+    /// have moved for evenness since.
+    balanced_request_rate: Option<f32>,
     /// No primary role is spread before this time.
     next_spreading_at: Timestamp,
 }
@@ -82,8 +85,9 @@ impl Scanner {
         self.idle_visit_count = 0;
     }
 
-    pub fn record_move_for_load(&mut self, now: Timestamp) {
-        self.next_spreading_at = now + EVENNESS_DELAY;
+    pub fn record_move_for_load(&mut self, cluster: &Cluster) {
+        self.next_spreading_at = cluster.now + EVENNESS_DELAY;
+        self.balanced_request_rate = Some(compute_mean_request_rate(cluster));
     }
 
     /// Visits the next partitions, if that is due, and starts the moves that they need.
@@ -92,9 +96,22 @@ impl Scanner {
             return;
         }
         cluster.update_zone_limit();
+        cluster.fill_limit = compute_fill_limit(cluster);
         let shares = compute_shares(cluster);
+        // Otherwise evenness and the balancer would undo each other's moves every minute.
+        self.balanced_request_rate.take_if(|_| self.next_spreading_at <= cluster.now);
+        if self
+            .balanced_request_rate
+            .is_some_and(|rate| shares.mean_request_rate > rate * LOAD_END_FACTOR)
+        {
+            self.next_spreading_at = cluster.now + EVENNESS_DELAY;
+        }
         let partition_count = cluster.partitions.len();
-        if !cluster.servers.values().any(Server::is_out_of_memory) {
+        if !cluster
+            .servers
+            .values()
+            .any(|server| server.is_out_of_memory() || needs_relief(cluster, server))
+        {
             self.relief_visit_count = 0;
         }
         let mut move_count = 0;
@@ -179,23 +196,31 @@ impl Scanner {
         let is_large = |source: &Server| {
             byte_count * source.totals.replica_count >= source.count_intended_bytes()
         };
-        if let Some(step) = plan_memory_relief(members, is_large) {
+        if let Some(step) = plan_relief(members, is_large) {
             self.relief_visit_count = 0;
             return Some(step);
         }
         let is_pass_complete = self.relief_visit_count > members.cluster.partitions.len();
-        plan_memory_relief(members, |source| is_pass_complete && !is_large(source))
+        plan_relief(members, |source| is_pass_complete && !is_large(source))
     }
 
     fn record_copy(&mut self, reason: MoveReason, now: Timestamp) {
         if reason == MoveReason::Rebalance {
+            self.balanced_request_rate = None;
             self.next_spreading_at = self.next_spreading_at.max(now + FILLING_DURATION);
         }
     }
 }
 
+fn compute_mean_request_rate(cluster: &Cluster) -> f32 {
+    let running = cluster.servers.values().filter(|server| !server.is_down(cluster.now));
+    let rates = running.flat_map(|server| &server.workers).map(|worker| worker.request_rate);
+    rates.sum::<f32>() / cluster.partitions.len() as f32
+}
+
 fn compute_shares(cluster: &mut Cluster) -> Shares {
-    let now = cluster.now;
+    let Cluster { now, fill_limit, .. } = *cluster;
+    let mean_request_rate = compute_mean_request_rate(cluster);
     // Otherwise the first of several new servers would take the shares of all, and pass them on.
     let is_joining =
         |server: &&Server| server.totals.replica_count == 0 && now < server.avoided_until;
@@ -220,12 +245,15 @@ fn compute_shares(cluster: &mut Cluster) -> Shares {
         server.is_filling = weight == 0 || weight < even_weight - tolerance;
         is_uneven |= server.is_filling || is_overfilled(server);
     }
-    let workers = usable.iter().flat_map(|server| &server.workers);
-    let request_rate: f32 = workers.map(|worker| worker.request_rate).sum();
-    usable.retain(|server| is_uneven && server.has_copy_capacity() && !server.is_saturated());
+    usable.retain(|server| {
+        is_uneven
+            && server.compute_data_share(0) < fill_limit
+            && server.has_copy_capacity()
+            && !server.is_saturated()
+    });
     usable.sort_by_key(|server| server.totals.weight - server.even_weight);
     Shares {
-        mean_request_rate: request_rate / cluster.partitions.len() as f32,
+        mean_request_rate,
         mean_primary_share: cluster.partitions.len() as f32 / worker_counts.iter().sum::<f32>(),
         receivers: usable.iter().take(RECEIVER_COUNT).map(|server| server.info.id).collect(),
     }
@@ -257,9 +285,7 @@ fn plan_required_replacement(members: Members) -> Option<PlannedMove> {
         return Some(create_replacement(
             MoveReason::Repair,
             lost,
-            members
-                .choose_required_target(lost)
-                .or_else(|| members.choose_draining_target(lost))?,
+            members.choose_urgent_target(lost).or_else(|| members.choose_draining_target(lost))?,
         ));
     }
     let removed = members.find_draining_member()?;
@@ -283,22 +309,6 @@ fn plan_pinned_copy(members: Members) -> Option<PlannedMove> {
         && cluster.now - target.up_since >= STABLE_UPTIME
         && members.can_replace(removed, target);
     is_ready.then(|| create_replacement(MoveReason::Rebalance, removed, pinned))
-}
-
-/// Moves the copy of a full member that satisfies `is_eligible`.
-fn plan_memory_relief(
-    members: Members,
-    is_eligible: impl Fn(&Server) -> bool,
-) -> Option<PlannedMove> {
-    let byte_count = members.partition.weight - BASE_WEIGHT;
-    let mut sources = (members.iterate_movable())
-        .filter(|member| byte_count > 0 && member.needs_relief() && is_eligible(member));
-    sources.find_map(|source| {
-        let target = members.choose_target(source.info.id)?;
-        let is_improvement = members.cluster.servers[&target].compute_data_share(byte_count)
-            < MAX_RELIEF_SHARE_RATIO * source.compute_data_share(0);
-        is_improvement.then(|| create_replacement(MoveReason::Memory, source.info.id, target))
-    })
 }
 
 /// Moves a copy out of a zone that got too many while another zone was lost.
@@ -396,6 +406,7 @@ fn correct_primary_role(cluster: &mut Cluster, moves: &mut MoveDriver, id: Parti
             .then(|| drain_primary.or_else(|| choose_substitute_primary(cluster, id)))?
     };
     let Some(target) = returning.or_else(choose_substitute) else { return false };
+    tracing::debug!(partition = %id, %target, is_returning = returning.is_some(), "handover requested");
     let action = CommandAction::HandOver(target);
     cluster.partitions[id.to_index()].handover_requested_at = Some(cluster.now);
     moves.send_command(cluster, id, Command { move_id: None, route_version, action });

@@ -56,13 +56,14 @@ impl Thresholds {
         let delay = get_own_delay(server);
         if delay <= self.slow_delay / 2 || server.is_down(cluster.now) {
             Speed::Prompt
-        } else if delay > self.slow_delay
-            && (MIN_WORK_RATE..=self.max_work_rate).contains(&sum_work_rates(server))
+        } else if delay <= self.slow_delay {
+            Speed::Moderate
+        } else if (MIN_WORK_RATE..=self.max_work_rate).contains(&sum_work_rates(server))
             && !has_only_busier_peers(cluster, server)
         {
             Speed::Slow
         } else {
-            Speed::Inconclusive
+            Speed::Excused
         }
     }
 }

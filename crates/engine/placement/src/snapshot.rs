@@ -80,6 +80,7 @@ fn add_blocked_repairs(cluster: &Cluster, snapshots: &mut [PartitionSnapshot]) {
     });
     for (members, lost, report) in waiting.take(MAX_EXAMINED_REPAIR_COUNT) {
         if let Some(cause) = members.describe_blocked_repair(lost)
+            && !members.is_repair_pending()
             && !matches!(report.failure, Some((AWAITED_RESTORE_MOVE_ID, _)))
         {
             let role_id = report

@@ -216,6 +216,19 @@ fn worker_with_a_hot_partition_gives_up_its_cold_ones() {
 }
 
 #[test]
+fn moves_for_load_are_undone_only_after_the_load_has_ended() {
+    let mut simulation = create_cluster(6, 1);
+    let (server, hot) = (ServerId(2), list_primaries(&simulation, ServerId(2)));
+    run_reads(&mut simulation, &hot, 1.3, Duration::from_secs(3));
+    assert!(list_primaries(&simulation, server).len() <= 2);
+    let election_count = simulation.count_marks("primary elected");
+    run_reads(&mut simulation, &hot, 0.6, Duration::from_secs(75));
+    assert_eq!(simulation.count_marks("primary elected"), election_count);
+    simulation.run_for(Duration::from_secs(75));
+    assert!(list_primaries(&simulation, server).len() >= 3);
+}
+
+#[test]
 fn shifting_hot_spot_causes_a_bounded_number_of_moves() {
     let mut simulation = create_cluster(4, 1);
     let hot_spots = [1, 2, 3].map(|server| list_primaries(&simulation, ServerId(server)));
@@ -289,6 +302,34 @@ fn no_primary_moves_twice_when_servers_join() {
     for server in simulation.list_servers() {
         let primary_count = list_primaries(&simulation, server).len();
         assert!((38..=47).contains(&primary_count), "server {server}: {primary_count} primaries");
+    }
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the copysets have widened")]
+fn growth_keeps_the_scatter_width() {
+    let options = Options {
+        partition_count: 256,
+        zone_count: 3,
+        scatter_width: 4,
+        worker_counts: vec![1; 6],
+        ..Options::new(1, 6)
+    };
+    let mut simulation = Simulation::new(options);
+    (0..15).for_each(|_| _ = simulation.add_server(1));
+    simulation.run_for(Duration::from_secs(10));
+    for server in simulation.list_servers() {
+        let copysets =
+            simulation.list_partitions().into_iter().map(|id| simulation.get_members(id));
+        let peer_count =
+            BTreeSet::from_iter(copysets.filter(|members| members.contains(&server)).flatten())
+                .len()
+                - 1;
+        assert!(
+            peer_count <= 8,
+            "the copysets have widened: server {server} has {peer_count} peers"
+        );
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::LoadProgress;
 use super::latency::Stage;
+use super::layout::compute_zone_limit;
 use super::snapshot::{
     AWAITED_RESTORE_REASON, BLOCKED_REPAIR_PREFIX, DIFFERENT_COPIES_REASON, SPLIT_REASON,
 };
@@ -38,6 +39,7 @@ pub(super) fn find_problems(
         check_capacity,
         check_latency,
         check_copies,
+        check_zones,
         check_in_doubt_rows,
     ];
     let mut problems: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
@@ -167,6 +169,27 @@ fn check_copies(status: &ClusterStatus) -> Option<Problem> {
         advice += &format!(" The repair is blocked: {cause}. Add servers or raise their limits.");
     }
     Some(Problem { severity: Severity::Warning, summary, advice })
+}
+
+/// While copies move, the planner may be correcting their zones.
+fn check_zones(status: &ClusterStatus) -> Option<Problem> {
+    let running = status.servers.iter().filter(|server| server.state == ServerState::Up);
+    let zones = BTreeMap::from_iter(running.map(|server| (server.id, &server.zone)));
+    let zone_limit = compute_zone_limit(BTreeSet::from_iter(zones.values()).len());
+    let crowded = status.partitions.iter().filter(|partition| {
+        let own_zones = partition.replicas.iter().filter_map(|id| zones.get(id));
+        own_zones
+            .clone()
+            .any(|zone| own_zones.clone().filter(|&other| other == zone).count() > zone_limit)
+    });
+    let count = crowded.count();
+    (count > 0 && status.migrations.is_empty()).then(|| Problem {
+        severity: Severity::Warning,
+        summary: format!("{count} partitions have too many copies in one zone"),
+        advice: "The loss of that zone would stop them. Add capacity to the other zones, check each server's \
+                 --zone, and resume balancing if it is paused."
+            .to_owned(),
+    })
 }
 
 fn check_loading(servers: &BTreeMap<ServerId, LoadProgress>) -> Option<Problem> {

@@ -76,6 +76,7 @@ impl Balancer {
             self.overloads.remove(&source);
             return;
         }
+        tracing::debug!(server = %source, load = ?workers[0].load, "a worker is overloaded");
         let since = self.overloads.get(&source).map_or(cluster.now, |overload| overload.since);
         self.overloads.insert(source, Overload { since, workers });
         self.decision_at.get_or_insert(cluster.now.max(self.last_decision_at + DECISION_INTERVAL));

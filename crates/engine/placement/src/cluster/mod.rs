@@ -9,6 +9,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use stampede_protocol::admin::MAX_DATA_SHARE;
 use stampede_protocol::admin::layout::compute_zone_limit;
 use stampede_protocol::admin::status::MoveReason;
 use stampede_protocol::cluster_version::ClusterVersion;
@@ -38,6 +39,8 @@ pub(crate) struct Cluster {
     pub repair_delay: Duration,
     /// The largest number of copies of one partition that a zone may receive.
     pub zone_limit: usize,
+    /// The share of its capacity up to which a server receives copies that need not move.
+    pub fill_limit: f64,
     pub record: ClusterRecord,
     pub servers: BTreeMap<ServerId, Server>,
     /// Indexed by [`PartitionId::to_index`]. Use [`Self::update_partition`] for the route, the
@@ -68,6 +71,7 @@ impl Cluster {
             version: TableVersion { recovery_index, sequence: 0 },
             now,
             repair_delay,
+            fill_limit: MAX_DATA_SHARE,
             started_at: now,
             ..Self::default()
         };

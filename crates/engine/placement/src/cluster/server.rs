@@ -123,11 +123,11 @@ impl Server {
     }
 
     /// Returns whether it is at its limit, and the moves since its last report do not relieve it.
-    pub fn needs_relief(&self) -> bool {
+    pub fn is_above_relief_target(&self) -> bool {
         self.is_out_of_memory() && self.count_intended_bytes() > self.relief_target_bytes
     }
 
-    /// Sets `relief_target_bytes` to the size up to which evenness would fill it again. It scales the
+    /// Sets `relief_target_bytes` to the size up to which a repair would fill it again. It scales the
     /// intended size, because the primaries measure that, and their copies may be smaller than its own.
     pub fn update_relief_target(&mut self) {
         let data_bytes: u64 = self.workers.iter().map(|worker| worker.byte_count).sum();

@@ -17,8 +17,10 @@ const CONTRADICTION_WEIGHT: u32 = 3;
 pub(crate) enum Speed {
     /// It is at most half of the threshold.
     Prompt,
-    /// It is between the other two, or load or a lack of load makes it meaningless.
-    Inconclusive,
+    /// It is between half of the threshold and the threshold.
+    Moderate,
+    /// It is above the threshold, but the server has no load, or load explains it.
+    Excused,
     /// It is above the threshold.
     Slow,
 }
@@ -30,6 +32,8 @@ pub(crate) struct Slowness {
     pub is_demoted: bool,
     /// The time that counts toward a change of `is_demoted`.
     progress: Duration,
+    /// Whether its last delay was above the threshold.
+    is_delayed: bool,
     /// When it reported that it had almost stopped running, if that is recent.
     pub stall_report_time: Option<Timestamp>,
     /// How often it was asked to take the role of a demoted server.
@@ -43,6 +47,7 @@ impl Slowness {
             true => (Speed::Prompt, RESTORATION_DELAY),
             false => (Speed::Slow, DEMOTION_DELAY),
         };
+        self.is_delayed = matches!(speed, Speed::Excused | Speed::Slow);
         self.progress = match speed == expected_speed {
             true => (self.progress + duration).min(delay),
             false => self.progress.saturating_sub(duration * CONTRADICTION_WEIGHT),
@@ -57,6 +62,6 @@ impl Slowness {
     /// Returns whether it gets no further primary role. A new planner thus returns none to a server
     /// that its predecessor had demoted, while that is slow.
     pub fn is_slow(&self) -> bool {
-        self.is_demoted || !self.progress.is_zero()
+        self.is_demoted || self.is_delayed || !self.progress.is_zero()
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::{Row, Transaction};
 use stampede_sim::{Options, Simulation};
 use stampede_worker::Resources;
 
@@ -79,15 +80,24 @@ fn create_cluster_with_a_small_zone() -> Simulation {
 
 #[test]
 fn added_servers_take_copies_while_a_repair_is_blocked() {
-    let mut simulation = create_cluster_with_a_small_zone();
+    let mut simulation = create_filled_cluster(3, 20_000);
+    // No added server has room for this partition.
+    simulation.load_rows(HOME, 11, 100_000);
     simulation.kill_server(ServerId(1));
     simulation.run_for(Duration::from_secs(15));
     let added_servers = [(); 2].map(|()| simulation.add_server(1));
+    for server in added_servers {
+        simulation.set_resources(
+            server,
+            Resources { max_disk_data_bytes: 1_000_000, ..Resources::default() },
+        );
+    }
     simulation.run_for(Duration::from_secs(10));
     assert!(!simulation.fetch_cluster_status().is_healthy());
     for server in added_servers {
         let (_, copy_count) = count_replicas(&simulation, server);
-        assert!(copy_count >= 8, "{copy_count} copies on server {server}");
+        // The repairs alone give each of them 16.
+        assert!(copy_count >= 20, "{copy_count} copies on server {server}");
     }
 }
 
@@ -218,4 +228,69 @@ fn next_planner_knows_the_capacity_of_its_silent_predecessor() {
     let ticket =
         simulation.start_client_call(1, async |client| client.fetch_reported_capacities().await);
     assert!(simulation.wait_for_client_call(ticket).unwrap().contains_key(&planner));
+}
+
+/// Adds a row of 10 kB to each partition every second, for `duration_s`. Asserts that the data of `server` stays below
+/// `max_bytes`, at which it would refuse inserts.
+fn assert_growth_fits(
+    simulation: &mut Simulation,
+    server: ServerId,
+    max_bytes: u64,
+    duration_s: u32,
+) {
+    simulation.set_resources(
+        server,
+        Resources { max_disk_data_bytes: max_bytes, ..Resources::default() },
+    );
+    let row = Row::new().with("padding", "x".repeat(10_000));
+    for index in 0..duration_s {
+        for partition in simulation.list_partitions() {
+            let mut insert = Transaction::new();
+            insert.put(("orders", &simulation.find_key(partition), &index.to_string()), &row);
+            simulation.execute(0, &insert).unwrap();
+        }
+        simulation.run_for(Duration::from_secs(1));
+        let byte_count: u64 =
+            simulation.iterate_workers(server).map(|worker| worker.count_stored_bytes()).sum();
+        assert!(byte_count < max_bytes, "server {server} holds {byte_count} bytes after {index} s");
+    }
+}
+
+#[test]
+fn smaller_server_gives_copies_away_before_it_is_full() {
+    let mut simulation = Simulation::new(Options { partition_count: 32, ..Options::new(1, 6) });
+    assert_growth_fits(&mut simulation, ServerId(6), 2_000_000, 30);
+    simulation.run_for(Duration::from_secs(10));
+    let copy_count = simulation.count_marks("image installed");
+    simulation.run_for(Duration::from_secs(90));
+    assert_eq!(simulation.count_marks("image installed"), copy_count);
+}
+
+#[test]
+fn only_server_of_a_zone_is_not_filled_and_status_names_the_crowded_partitions() {
+    let mut simulation =
+        Simulation::new(Options { partition_count: 32, zone_count: 3, ..Options::new(1, 5) });
+    assert_growth_fits(&mut simulation, ServerId(3), 8_000_000, 40);
+    simulation.run_for(Duration::from_secs(10));
+    let problems = simulation.fetch_cluster_status().problems;
+    let [problem] = &problems[..] else { panic!("expected one problem: {problems:?}") };
+    assert!(problem.summary.ends_with("have too many copies in one zone"), "{problem:?}");
+    simulation.set_resources(ServerId(3), Resources::default());
+    simulation.run_for(Duration::from_secs(30));
+    assert_eq!(count_replicas(&simulation, ServerId(3)).1, 32);
+}
+
+#[test]
+fn repair_uses_another_zone_if_the_permitted_one_has_no_room() {
+    let mut simulation =
+        Simulation::new(Options { partition_count: 32, zone_count: 3, ..Options::new(1, 6) });
+    for partition in simulation.list_partitions() {
+        simulation.load_rows(partition, 1, 20_000);
+    }
+    simulation.set_resources(
+        ServerId(4),
+        Resources { max_disk_data_bytes: 600_000, ..Resources::default() },
+    );
+    simulation.kill_server(ServerId(1));
+    simulation.wait_until_healthy();
 }

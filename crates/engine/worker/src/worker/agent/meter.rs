@@ -18,7 +18,7 @@ use stampede_protocol::wall_clock::ClockErrors;
 use super::AgentContext;
 use super::commands::CommandLog;
 use super::reporter::REPORT_PERIOD;
-use super::saturation::{MIN_WINDOW, Reading, SATURATION_DELAY, SaturationDetector};
+use super::saturation::{MIN_WINDOW, Reading, SaturationDetector};
 use super::stalls::StallMeter;
 use crate::worker::lifecycle::isolation::probe_sampled_peers;
 use crate::worker::{Partition, PartitionTable};
@@ -29,6 +29,8 @@ const FOLLOWER_ENTRY_COST: f32 = 0.3;
 const MAX_IN_DOUBT_ROW_COUNT: usize = 20;
 /// A partition returns to its assigned or default worker once it has not been hot for this long.
 const COLD_DURATION: Duration = Duration::from_secs(30);
+/// The time between two early reports of an overloaded worker.
+const ALERT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The counters of one partition at its last sample. It moves between workers with the partition.
 #[derive(Default)]
@@ -176,7 +178,7 @@ impl WorkerMeter {
                     pressure.network_delay,
                 ));
         if is_alert_due {
-            self.next_alert_at = now + SATURATION_DELAY;
+            self.next_alert_at = now + ALERT_INTERVAL;
         }
         is_alert_due
     }

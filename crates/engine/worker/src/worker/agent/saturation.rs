@@ -12,7 +12,12 @@ pub(super) const MIN_WINDOW: Duration = Duration::from_millis(25);
 const SATURATED_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// It is saturated once the pressure has lasted this long, with no gap above [`MAX_PRESSURE_GAP`].
 /// After a load step [`MIN_WINDOW`] suffices, because a stall is then ruled out as the cause.
-pub(super) const SATURATION_DELAY: Duration = Duration::from_millis(100);
+const SATURATION_DELAY: Duration = Duration::from_millis(500);
+/// Within [`SETTLING_DURATION`] of a step this suffices, because the balancer is still moving that load.
+const SETTLING_SATURATION_DELAY: Duration = Duration::from_millis(100);
+const SETTLING_DURATION: Duration = Duration::from_secs(5);
+/// A step counts for a period of pressure that starts at most this long after it.
+const MAX_STEP_AGE: Duration = Duration::from_millis(100);
 const MAX_PRESSURE_GAP: Duration = Duration::from_millis(50);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A load step multiplies the commit rate by at least this.
@@ -22,6 +27,10 @@ const MIN_STEP_COUNT: f32 = 5.0;
 /// The time constant of the commit rate that a step is compared with, and the shortest time between two
 /// steps.
 const BASELINE_DURATION: Duration = Duration::from_secs(1);
+/// The commits of a step must also exceed those of the baseline over this time, by as many as the baseline has in
+/// [`MIN_SURPLUS_DURATION`]. The burst that follows a stall, here or elsewhere, only makes up for its deficit.
+const SURPLUS_TIME_CONSTANT: Duration = Duration::from_millis(500);
+const MIN_SURPLUS_DURATION: Duration = Duration::from_millis(100);
 /// A worker without idle time for this long is fully busy, whatever it was before.
 const FULL_BUSY_DURATION: Duration = Duration::from_millis(300);
 
@@ -47,6 +56,8 @@ pub(super) struct SaturationDetector {
     /// The turns since `last_reading`.
     turn_count: u32,
     baseline_commit_rate: f32,
+    /// The recent commits beyond the baseline, or a deficit if negative.
+    surplus_count: f32,
     step_time: Option<Timestamp>,
     /// The start of the current period of pressure, and its last sample with pressure.
     pressure_period: Option<(Reading, Timestamp)>,
@@ -92,22 +103,28 @@ impl SaturationDetector {
         } else {
             self.pressure_period.take_if(|(_, last_time)| now - *last_time > MAX_PRESSURE_GAP);
         }
-        // The period includes any stall, so the burst that follows one is no step.
+        let commit_count = (reading.committed_count - previous.committed_count) as f32;
+        self.surplus_count = self.surplus_count
+            * (-elapsed.div_duration_f32(SURPLUS_TIME_CONSTANT)).exp()
+            + commit_count
+            - self.baseline_commit_rate * elapsed.as_secs_f32();
         let start = self.pressure_period.map_or(previous, |(start, _)| start);
         let expected_count = self.baseline_commit_rate * (now - start.time).as_secs_f32();
         let is_step = (reading.committed_count - start.committed_count) as f32
             > STEP_FACTOR * expected_count + MIN_STEP_COUNT
+            && self.surplus_count > self.baseline_commit_rate * MIN_SURPLUS_DURATION.as_secs_f32()
             && self.step_time.is_none_or(|time| now - time >= BASELINE_DURATION);
         if is_step {
             self.step_time = Some(now);
         }
-        let commit_count = (reading.committed_count - previous.committed_count) as f32;
         self.baseline_commit_rate += elapsed.div_duration_f32(BASELINE_DURATION).min(1.0)
             * (commit_count / elapsed.as_secs_f32() - self.baseline_commit_rate);
         self.is_saturated = self.pressure_period.is_some_and(|(start, last_time)| {
-            let step_time = self.step_time.filter(|&time| start.time - time < SATURATION_DELAY);
+            let is_settling = self.step_time.is_some_and(|time| now - time < SETTLING_DURATION);
+            let delay = if is_settling { SETTLING_SATURATION_DELAY } else { SATURATION_DELAY };
+            let step_time = self.step_time.filter(|&time| start.time - time < MAX_STEP_AGE);
             reading.is_busy_since(start, BUSY_FRACTION)
-                && (last_time - start.time >= SATURATION_DELAY
+                && (last_time - start.time >= delay
                     || step_time.is_some_and(|time| last_time - time.max(start.time) >= MIN_WINDOW))
         });
         is_step
@@ -139,7 +156,7 @@ mod tests {
     #[test]
     fn saturation_is_detected_sooner_after_a_load_step() {
         assert_eq!(measure_detection_ms(&[(2500, 10, 1000), (100, 200, 0)]), Some(40));
-        assert_eq!(measure_detection_ms(&[(2500, 150, 1000), (100, 200, 0)]), Some(100));
+        assert_eq!(measure_detection_ms(&[(5000, 150, 1000), (300, 200, 0)]), Some(500));
     }
 
     #[test]
@@ -159,7 +176,10 @@ mod tests {
 
     #[test]
     fn burst_after_a_stall_is_no_saturation() {
-        let phases = [(2500, 80, 1000), (25, 0, 0), (20, 180, 0), (100, 80, 1000)];
-        assert_eq!(measure_detection_ms(&phases), None);
+        // The second stall is that of a peer, or one that counts as idle time.
+        for idle_us in [0, 2000] {
+            let phases = [(2500, 80, 1000), (25, 0, idle_us), (20, 180, 0), (100, 80, 1000)];
+            assert_eq!(measure_detection_ms(&phases), None, "idle_us={idle_us}");
+        }
     }
 }
