@@ -114,6 +114,8 @@ pub(super) struct WorkerMeter {
     detector: SaturationDetector,
     pub stalls: StallMeter,
     next_alert_at: Timestamp,
+    /// Until this time after a load step, a sample would show the rates from before it.
+    pub rates_known_at: Timestamp,
     /// The integral of the network delay over the time from `sampled_at` to `observed_at`, in µs².
     network_delay_integral: u64,
     observed_at: Timestamp,
@@ -131,6 +133,7 @@ impl WorkerMeter {
             detector: SaturationDetector::new(now),
             stalls: StallMeter::default(),
             next_alert_at: now,
+            rates_known_at: now,
             network_delay_integral: 0,
             observed_at: now,
             assigned_workers: WorkerAssignment::new(),
@@ -169,6 +172,7 @@ impl WorkerMeter {
         if self.detector.record_turn(reading, pressure.queue_delay) {
             // The time before a load step would dilute the rates.
             self.restart_windows(context.partitions, now);
+            self.rates_known_at = now + MIN_WINDOW;
         }
         let is_alert_due = self.next_alert_at <= now
             && (self.detector.is_saturated()

@@ -249,6 +249,11 @@ impl Agent {
         let Some(mut pending) = self.pending_sample.take() else { return Timestamp::NEVER };
         let now = context.environment.turn.now;
         let has_changes = !context.environment.replication.changed_routes.is_empty();
+        if now < self.meter.rates_known_at {
+            // The balancer would take this worker for idle.
+            self.pending_sample = Some(PendingSample::new(pending.collection_number, now));
+            return self.meter.rates_known_at;
+        }
         if has_changes {
             // The report must not describe a role that a visited partition has lost since.
             pending = PendingSample::new(pending.collection_number, now);
