@@ -161,6 +161,10 @@ impl TurnIo for ServerIo<'_> {
         Pressure::default()
     }
 
+    fn measure_load(&self) -> stampede_worker::LoadSample {
+        Default::default()
+    }
+
     fn persist_batch(&mut self, _: &Worker, batch: DiskBatch) {
         self.cost.disk_bytes += batch.records.len();
         self.synced_sequence = Some(batch.sequence);

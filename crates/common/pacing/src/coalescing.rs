@@ -1,4 +1,4 @@
-//! Lets the responses of a saturated worker share socket writes.
+//! The part of the send policy that lets the responses of a busy worker share socket writes.
 //!
 //! With hundreds of clients nearly every response takes a write of its own, which costs more than most
 //! requests. That lengthens the turns, and a multi-partition commit waits for about ten of them. A request
@@ -14,14 +14,9 @@ use stampede_protocol::operation::iterate_keys;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::TransactionRequest;
 
+use crate::thresholds::coalescing::{AGE_PER_READ, MAX_AGE, TOLERATED_READ_COUNT};
 use crate::{SendQueue, Urgency};
 
-/// No response waits unless the worker is this busy, and a turn reads more than this many clients.
-const MIN_BUSY_FRACTION: f32 = 0.8;
-const TOLERATED_READ_COUNT: f32 = 4.0;
-/// Each further client in a turn raises the age up to which a response waits by this much.
-const AGE_PER_READ: Duration = Duration::from_millis(3);
-const MAX_AGE: Duration = Duration::from_millis(12);
 /// The number of reads over which their count per turn is averaged.
 const SMOOTHING_READ_COUNT: f32 = 1024.0;
 /// A read or a write of this size already shares its cost among several requests.
@@ -46,7 +41,7 @@ struct ConnectionRequests {
 
 /// Decides which responses of one worker wait for another one.
 #[derive(Default)]
-pub struct ResponseCoalescer {
+pub(crate) struct ResponseCoalescer {
     /// Indexed by the connection id modulo the length. It is empty until the worker is first saturated.
     connections: Vec<ConnectionRequests>,
     /// One bit for each connection that the current turn has read, by its id modulo the number of bits.
@@ -94,13 +89,13 @@ impl ResponseCoalescer {
 
     /// Adapts the waiting time to the turn that ends.
     #[inline]
-    pub fn finish_turn(&mut self, busy_fraction: f32) {
+    pub fn finish_turn(&mut self, is_busy: bool) {
         let read_count =
             std::mem::take(&mut self.read_bits).map(u64::count_ones).iter().sum::<u32>() as f32;
         let weight = (read_count / SMOOTHING_READ_COUNT).min(1.0);
         self.mean_read_count += weight * (read_count - self.mean_read_count);
         let excess_count = self.mean_read_count - TOLERATED_READ_COUNT;
-        self.max_age = if busy_fraction >= MIN_BUSY_FRACTION && excess_count > 0.0 {
+        self.max_age = if is_busy && excess_count > 0.0 {
             AGE_PER_READ.mul_f32(excess_count).min(MAX_AGE)
         } else {
             Duration::ZERO
@@ -185,20 +180,20 @@ mod tests {
     }
 
     impl ClientOutput {
-        fn new(connections_per_turn: u32, busy_fraction: f32) -> Self {
+        fn new(connections_per_turn: u32, is_busy: bool) -> Self {
             let mut output = Self::default();
             for _ in 0..2000 {
                 for connection_id in (0..connections_per_turn).cycle().take(200) {
                     output.coalescer.record_read(connection_id, &[], Timestamp(0));
                 }
-                output.coalescer.finish_turn(busy_fraction);
+                output.coalescer.finish_turn(is_busy);
             }
             output
         }
 
         /// Returns a saturated worker that has read two overlapping requests, with the ids 1 and 2.
         fn with_two_requests() -> Self {
-            let mut output = Self::new(100, 1.0);
+            let mut output = Self::new(100, true);
             output.receive_request(1, 1, 1);
             output.receive_request(2, 1, 2);
             output
@@ -258,7 +253,7 @@ mod tests {
 
     #[test]
     fn client_with_one_request_in_flight_never_waits() {
-        let mut output = ClientOutput::new(100, 1.0);
+        let mut output = ClientOutput::new(100, true);
         for request_id in 1..10 {
             output.receive_request(request_id, 1, request_id);
             assert_eq!(output.answer_request(request_id, request_id), 1);
@@ -267,7 +262,7 @@ mod tests {
 
     #[test]
     fn nothing_waits_on_a_worker_with_idle_time_or_few_connections() {
-        for mut output in [ClientOutput::new(100, 0.7), ClientOutput::new(4, 1.0)] {
+        for mut output in [ClientOutput::new(100, false), ClientOutput::new(4, true)] {
             output.receive_request(1, 1, 1);
             output.receive_request(2, 1, 2);
             assert_eq!(output.answer_request(1, 3), 1);

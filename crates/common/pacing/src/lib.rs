@@ -3,6 +3,7 @@
 //! Nothing here performs I/O or reads a clock. See `journal/decisions/send-policy.md`.
 
 mod coalescing;
+mod load;
 mod overload;
 mod response_times;
 mod round_trips;
@@ -10,7 +11,7 @@ mod send_policy;
 mod send_queues;
 pub mod thresholds;
 
-pub use coalescing::ResponseCoalescer;
+pub use load::{LoadEstimator, LoadSample, LoadState};
 pub use overload::OverloadDetector;
 pub use response_times::ResponseTimes;
 pub use round_trips::RoundTrips;

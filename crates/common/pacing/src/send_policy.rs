@@ -4,25 +4,22 @@
 //! output until the waiting that it has caused equals that cost, so a busy connection is written more
 //! often than a quiet one, and an idle one at once. The cost follows the queueing delay: that of
 //! pings on a server, and that of responses on a client. On a fast or idle network it is zero.
+//!
+//! Where the worker's own CPU time limits the packets, its responses [coalesce](crate::coalescing) instead.
 
 use std::time::Duration;
 
 use stampede_protocol::time::Timestamp;
 
-/// How often the policy follows the measurements.
-const UPDATE_INTERVAL: Duration = Duration::from_millis(25);
-/// Each update moves the estimate of the delay by one part in this many.
-const SMOOTHING_DIVISOR: u32 = 8;
+use crate::coalescing::ResponseCoalescer;
+use crate::load::compute_sample_weight;
+use crate::thresholds::load::{SMOOTHING_DIVISOR, TOLERATED_DELAY, UPDATE_INTERVAL};
+use crate::{LoadState, SendQueues};
+
 /// The quietest connection waits for this many usual intervals.
 const MAX_INTERVAL_COUNT: u32 = 2;
 /// This much output fills its packets, and is written at once.
 const FULL_WRITE_BYTES: usize = 32 << 10;
-/// A sender whose work takes this many times its CPU time shares its core with the processing of
-/// packets. Each further multiple counts as [`DELAY_PER_SLOWDOWN`]. Pings do not show that delay,
-/// because it lengthens the sender's own turns.
-const TOLERATED_SLOWDOWN: f32 = 2.0;
-const MAX_SLOWDOWN: f32 = 4.0;
-const DELAY_PER_SLOWDOWN: Duration = Duration::from_millis(10);
 
 /// When output waits for a packet to share.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +40,7 @@ impl Default for SendSettings {
     fn default() -> Self {
         Self {
             free_writes_per_s: 1000,
-            tolerated_delay: Duration::from_micros(250),
+            tolerated_delay: TOLERATED_DELAY,
             interval_factor: 1.5,
             max_hold: Duration::from_millis(15),
             max_deferral: Duration::from_millis(25),
@@ -54,22 +51,36 @@ impl Default for SendSettings {
 impl SendSettings {
     /// Returns how long a frame that nobody waits for may wait for a packet to share.
     #[inline]
-    pub fn compute_deferral(&self, network_delay: Duration) -> Duration {
-        (2 * network_delay).min(self.max_deferral)
+    pub fn compute_deferral(&self, load: &LoadState) -> Duration {
+        (2 * load.network_delay.max(load.cpu_delay)).min(self.max_deferral)
     }
 }
 
 /// What a sender has measured.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SendConditions {
-    /// The time that a round trip spends in queues, the sender's own turns included.
+    /// The smoothed time that a round trip spends in queues which fewer packets would shorten.
     pub queueing_delay: Duration,
-    /// The part of the time that the sender spends in turns.
-    pub busy_fraction: f32,
-    /// The part of the turns in which the sender's thread does not run.
-    pub descheduled_fraction: f32,
+    /// Whether the sender has no CPU time to spare.
+    pub is_busy: bool,
+    /// Whether it waits for its core, which processes the packets too.
+    pub is_core_contended: bool,
     /// The number of other threads that share the free writes.
     pub sibling_count: u16,
+}
+
+impl SendConditions {
+    /// Returns the conditions of a worker with `load`, beside `sibling_count` others.
+    #[inline]
+    pub fn from_load(load: &LoadState, sibling_count: u16) -> Self {
+        let queueing_delay = load.network_delay.max(load.cpu_delay);
+        Self {
+            queueing_delay,
+            is_busy: load.is_busy(),
+            is_core_contended: !load.cpu_delay.is_zero(),
+            sibling_count,
+        }
+    }
 }
 
 /// How soon the output for one connection is needed.
@@ -103,7 +114,6 @@ impl Urgency {
 #[derive(Default)]
 struct Period {
     start: Timestamp,
-    turn_count: u32,
     write_count: u32,
     written_bytes: usize,
 }
@@ -114,17 +124,35 @@ pub struct SendPolicy {
     period: Period,
     /// Whether the sender writes more often than its share of the free rate.
     is_active: bool,
-    smoothed_delay: Duration,
-    network_delay: Duration,
+    /// The exponential average of `is_active`. The policy so settles where its holds bring the rate to the free one.
+    active_fraction: f32,
+    coalescer: ResponseCoalescer,
     /// The cost of a packet, as the product of waiting bytes and microseconds.
     packet_cost: u64,
     max_hold: Duration,
 }
 
 impl SendPolicy {
-    /// Returns the time that a round trip spends in queues, or zero while that is tolerated.
-    pub fn get_network_delay(&self) -> Duration {
-        self.network_delay
+    /// Returns whether the responses to new requests may wait for another one on their connection.
+    pub fn is_coalescing(&self) -> bool {
+        self.coalescer.is_active()
+    }
+
+    /// Records one read of a client connection, which has yielded the whole `frames`.
+    #[inline]
+    pub fn record_read(&mut self, connection_id: u32, frames: &[u8], arrival_time: Timestamp) {
+        self.coalescer.record_read(connection_id, frames, arrival_time);
+    }
+
+    /// Like [`SendQueues::write_due_output`], for the `queues` of a server's client connections.
+    pub fn write_due_responses(
+        &mut self,
+        queues: &mut SendQueues<u32>,
+        now: Timestamp,
+        write: impl FnMut(u32, &mut Vec<u8>),
+    ) -> Timestamp {
+        self.coalescer.defer_responses(queues.iterate_nonempty(), now);
+        queues.write_due_output(self, now, write)
     }
 
     /// Returns whether the policy needs frequent samples of the delay.
@@ -132,7 +160,7 @@ impl SendPolicy {
         self.is_active
     }
 
-    /// Counts a turn, and follows `conditions` if an update is due.
+    /// Ends a turn, and follows `conditions` if an update is due.
     #[inline]
     pub fn record_turn(
         &mut self,
@@ -140,7 +168,7 @@ impl SendPolicy {
         settings: &SendSettings,
         conditions: SendConditions,
     ) {
-        self.period.turn_count += 1;
+        self.coalescer.finish_turn(conditions.is_busy);
         if now >= self.period.start + UPDATE_INTERVAL {
             self.update_cost(now, settings, conditions);
         }
@@ -149,29 +177,17 @@ impl SendPolicy {
     fn update_cost(&mut self, now: Timestamp, settings: &SendSettings, conditions: SendConditions) {
         let SendSettings { free_writes_per_s, tolerated_delay, interval_factor, max_hold, .. } =
             *settings;
-        let SendConditions { queueing_delay, busy_fraction, sibling_count, .. } = conditions;
-        let slowdown = 1.0 / (1.0 - conditions.descheduled_fraction).max(1.0 / MAX_SLOWDOWN);
+        let SendConditions { queueing_delay, sibling_count, .. } = conditions;
         let period =
             std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
         let elapsed = now - period.start;
         let writes_per_s =
             period.write_count as f32 * f32::from(sibling_count + 1) / elapsed.as_secs_f32();
-        self.is_active = writes_per_s * slowdown > free_writes_per_s as f32;
-        // A round trip also takes about three turns, which fewer packets would not shorten.
-        let turn_duration = elapsed.mul_f32(busy_fraction) / period.turn_count;
-        let delay = if self.is_active {
-            let descheduling_delay =
-                DELAY_PER_SLOWDOWN.mul_f32((slowdown - TOLERATED_SLOWDOWN).max(0.0));
-            queueing_delay.saturating_sub(3 * turn_duration).max(descheduling_delay)
-        } else {
-            Duration::ZERO
-        };
-        // A client has no turns while it is idle.
-        let weight = (elapsed.div_duration_f32(UPDATE_INTERVAL) as u32).clamp(1, SMOOTHING_DIVISOR);
-        self.smoothed_delay = (self.smoothed_delay * (SMOOTHING_DIVISOR - weight) + delay * weight)
-            / SMOOTHING_DIVISOR;
-        let excess = self.smoothed_delay.saturating_sub(tolerated_delay);
-        self.network_delay = if excess.is_zero() { Duration::ZERO } else { self.smoothed_delay };
+        // A sender that waits for its core cannot reach the free rate.
+        self.is_active = writes_per_s > free_writes_per_s as f32 || conditions.is_core_contended;
+        let weight = compute_sample_weight(elapsed) as f32 / SMOOTHING_DIVISOR as f32;
+        self.active_fraction += weight * (f32::from(self.is_active) - self.active_fraction);
+        let excess = queueing_delay.mul_f32(self.active_fraction).saturating_sub(tolerated_delay);
         let interval = excess.mul_f32(interval_factor).min(max_hold);
         let mean_write_bytes = period.written_bytes / period.write_count.max(1) as usize;
         self.packet_cost = interval.as_micros() as u64 * mean_write_bytes as u64;
@@ -202,9 +218,9 @@ impl SendPolicy {
             .min(urgency.deadline)
     }
 
-    /// Returns the time after a write from which a connection counts as idle.
+    /// Returns the longest time for which output currently waits after a write, if a transaction needs it.
     #[inline]
-    pub(crate) fn get_max_hold(&self) -> Duration {
+    pub fn get_max_hold(&self) -> Duration {
         self.max_hold
     }
 }
@@ -212,22 +228,28 @@ impl SendPolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{LoadEstimator, LoadSample};
 
     const WRITE_BYTES: usize = 1000;
 
     /// Returns the policy after two seconds of turns that each make one write.
     fn create_policy(turn_us: u64, busy_fraction: f32, ping_delay_us: u64) -> SendPolicy {
-        let queueing_delay = Duration::from_micros(ping_delay_us);
-        let conditions =
-            SendConditions { queueing_delay, busy_fraction, ..SendConditions::default() };
-        run_turns(turn_us, conditions)
+        run_turns(turn_us, LoadSample { busy_fraction, ..LoadSample::default() }, ping_delay_us)
     }
 
-    fn run_turns(turn_us: u64, conditions: SendConditions) -> SendPolicy {
-        let mut policy = SendPolicy::default();
+    fn run_turns(turn_us: u64, sample: LoadSample, ping_delay_us: u64) -> SendPolicy {
+        let (mut policy, mut estimator) = (SendPolicy::default(), LoadEstimator::default());
         for now in (turn_us..=2_000_000).step_by(turn_us as usize) {
             policy.record_write(WRITE_BYTES);
-            policy.record_turn(Timestamp(now), &SendSettings::default(), conditions);
+            let idle_time = Duration::from_micros(now).mul_f32(1.0 - sample.busy_fraction);
+            let (sample, ping_delay) =
+                (LoadSample { idle_time, ..sample }, Duration::from_micros(ping_delay_us));
+            let load = estimator.begin_turn(Timestamp(now), sample, Duration::ZERO, ping_delay);
+            policy.record_turn(
+                Timestamp(now),
+                &SendSettings::default(),
+                SendConditions::from_load(&load, 0),
+            );
         }
         policy
     }
@@ -244,15 +266,14 @@ mod tests {
             create_policy(800, 1.0, 2500),
         ] {
             assert_eq!(compute_hold_us(&policy, 1), 0);
-            assert_eq!(policy.get_network_delay(), Duration::ZERO);
         }
     }
 
     #[test]
     fn sender_that_gets_under_half_of_its_core_holds_its_output() {
         let holds_ms = [0.0, 0.45, 0.6, 1.0].map(|descheduled_fraction| {
-            let conditions = SendConditions { descheduled_fraction, ..SendConditions::default() };
-            compute_hold_us(&run_turns(1500, conditions), WRITE_BYTES) / 1000
+            let sample = LoadSample { descheduled_fraction, ..LoadSample::default() };
+            compute_hold_us(&run_turns(1500, sample, 0), WRITE_BYTES) / 1000
         });
         assert_eq!(holds_ms, [0, 0, 7, 15]);
     }

@@ -95,3 +95,35 @@ pub mod client {
     /// A backlog that has grown at a level rate of service in this many consecutive intervals shows a lasting overload.
     pub const LASTING_GROWTH_COUNT: u32 = 3;
 }
+
+/// The [`LoadState`](crate::LoadState) of a worker.
+pub mod load {
+    use super::Duration;
+
+    /// A worker that spends this share of its time in turns is busy.
+    pub const BUSY_FRACTION: f32 = 0.8;
+    /// How often the delays, and the send policy, follow the measurements.
+    pub const UPDATE_INTERVAL: Duration = Duration::from_millis(25);
+    /// Each update moves them by one part in this many.
+    pub const SMOOTHING_DIVISOR: u32 = 8;
+    /// A shorter delay counts as none.
+    pub const TOLERATED_DELAY: Duration = Duration::from_micros(250);
+    /// A worker whose turns take this many times their CPU time shares its core with the processing of packets.
+    pub const TOLERATED_SLOWDOWN: f32 = 2.0;
+    /// Each further multiple counts as this CPU delay. Pings do not show it, because it lengthens the worker's turns.
+    pub const DELAY_PER_SLOWDOWN: Duration = Duration::from_millis(10);
+    /// A greater multiple counts as this one.
+    pub const MAX_SLOWDOWN: f32 = 4.0;
+}
+
+/// When the responses of a busy worker wait for another one on their connection.
+pub mod coalescing {
+    use super::Duration;
+
+    /// No response waits unless a turn reads more than this many clients.
+    pub const TOLERATED_READ_COUNT: f32 = 4.0;
+    /// Each further client in a turn raises the age up to which a response waits by this much.
+    pub const AGE_PER_READ: Duration = Duration::from_millis(3);
+    /// No response waits once its request is this old.
+    pub const MAX_AGE: Duration = Duration::from_millis(12);
+}

@@ -1,13 +1,9 @@
 //! The load and the capacity of a server, as its driver measures them.
 
-use std::time::Duration;
-
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::peer::GrowthLimit;
 
-const SATURATED_BUSY_FRACTION: f32 = 0.8;
-
-/// How loaded the worker and its server are, as the driver measures it.
+/// How near the server is to the limits of its memory and its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Pressure {
     /// Whether the server is at its memory limit.
@@ -21,26 +17,9 @@ pub struct Pressure {
     /// The size of the entries of the worker's replicas that are uncommitted or unapplied. The worker
     /// measures it.
     pub unstable_bytes: u64,
-    /// How long new requests currently wait before the worker handles them.
-    pub queue_delay: Duration,
-    /// The recent share of time that the worker was busy, from 0 to 1.
-    pub busy_fraction: f32,
-    /// The time for which the worker has been idle since its start.
-    pub idle_time: Duration,
-    /// The share of the busy time in which other processes or the hypervisor had the worker's core.
-    pub descheduled_fraction: f32,
-    /// The time that a round trip to a peer currently spends in queues of the network. The worker
-    /// measures it, and takes a driver's value as a lower bound.
-    pub network_delay: Duration,
 }
 
 impl Pressure {
-    /// Returns 1 for a worker that is idle, falling to 0 for one that is 80% busy.
-    #[inline]
-    pub fn compute_idle_share(&self) -> f32 {
-        (1.0 - self.busy_fraction / SATURATED_BUSY_FRACTION).max(0.0)
-    }
-
     /// Returns the limit at which the server refuses growth, if it has reached one.
     #[inline]
     pub fn get_reached_limit(&self) -> Option<GrowthLimit> {

@@ -61,8 +61,6 @@ pub struct Settings {
     pub max_worker_log_bytes: u64,
     /// The round trip to its peers from which a worker lets its followers send its outputs (R17).
     pub min_forwarding_round_trip: Duration,
-    /// A worker that is busier than this sends its outputs itself, which takes less CPU time.
-    pub max_forwarding_busy_fraction: f32,
     /// The size of one part of an image.
     pub image_chunk_bytes: usize,
     /// The unacknowledged parts of one image stream.
@@ -117,7 +115,6 @@ impl Default for Settings {
             max_log_bytes: 128 << 20,
             max_worker_log_bytes: 256 << 20,
             min_forwarding_round_trip: Duration::from_millis(1),
-            max_forwarding_busy_fraction: 0.8,
             image_chunk_bytes: 64 << 10,
             image_window_bytes: 1 << 20,
             image_timeout: Duration::from_secs(5),

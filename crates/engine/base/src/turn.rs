@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use stampede_pacing::LoadState;
 use stampede_protocol::commit::CommitClock;
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::GrowthLimit;
@@ -55,6 +56,8 @@ pub struct Turn {
     pub rng: SmallRng,
     /// The load of the worker.
     pub pressure: Pressure,
+    /// The use of the worker's core, and the delays that it measures.
+    pub load: LoadState,
     /// The memory and the disk space of the server.
     pub resources: Resources,
     /// The large results that this worker holds, as a part of the server's [output](crate::output_budget).
@@ -92,6 +95,7 @@ impl Turn {
             settings,
             rng: SmallRng::seed_from_u64(seed),
             pressure: Pressure::default(),
+            load: LoadState::default(),
             resources: Resources::default(),
             output_share: MemoryShare::default(),
             marks: CoverageMarks::default(),

@@ -30,7 +30,7 @@ pub(crate) struct IoCounters {
     pub turn_count: u64,
     pub busy_time: Duration,
     /// The time that a round trip to a peer currently spends in queues.
-    pub network_delay: Duration,
+    pub load: stampede_worker::LoadState,
     pub read_count: u64,
     pub write_count: u64,
     pub received_bytes: u64,
@@ -200,9 +200,16 @@ fn write_workers(writer: &mut MetricWriter, statuses: &[WorkerStatus]) -> fmt::R
     writer.write_value("suspected_peers", "Unresponsive servers", suspected_count)?;
     let busy_seconds = statuses.iter().map(|status| status.io.busy_time.as_secs_f64());
     writer.write_series("busy_seconds_total", "worker", "Busy time", busy_seconds.enumerate())?;
-    let network_delay = statuses.iter().map(|status| status.io.network_delay).max();
+    let network_delay = statuses.iter().map(|status| status.io.load.network_delay).max();
     let delay_seconds = network_delay.unwrap_or_default().as_secs_f64();
     writer.write_value("network_delay_seconds", "Queueing in a round trip", delay_seconds)?;
+    let cpu_delay =
+        statuses.iter().map(|status| status.io.load.cpu_delay).max().unwrap_or_default();
+    writer.write_value(
+        "cpu_delay_seconds",
+        "Waiting for a contended core",
+        cpu_delay.as_secs_f64(),
+    )?;
     let fetch_count: u64 = statuses.iter().map(|status| status.core.fetch_count).sum();
     writer.write_value("sequencer_fetches_total", "Fetches of the workers", fetch_count)?;
     let fetch_wait = statuses.iter().map(|status| status.core.fetch_wait).max().unwrap_or_default();

@@ -162,7 +162,7 @@ impl Context<'_> {
     /// Returns whether requests wait long before this worker admits them.
     #[inline]
     pub fn has_backlog(&self) -> bool {
-        self.messenger.turn.pressure.queue_delay >= BACKLOG_DELAY
+        self.messenger.turn.load.queue_delay >= BACKLOG_DELAY
     }
 
     /// Counts `execution` against the budget of the turn.

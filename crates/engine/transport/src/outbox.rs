@@ -1,9 +1,7 @@
 //! The output of one loop turn, grouped so that each destination takes one write.
 
-use std::time::Duration;
-
 use stampede_base::Turn;
-use stampede_pacing::{ResponseCoalescer, SendConditions, SendPolicy, SendQueues, Urgency};
+use stampede_pacing::{SendConditions, SendPolicy, SendQueues, Urgency};
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::frame::{Frame, FrameBody};
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -62,8 +60,6 @@ pub struct Outbox {
     clients: SendQueues<u32>,
     /// When the output for other processes is written.
     pub policy: SendPolicy,
-    /// Which responses wait for another one.
-    pub coalescer: ResponseCoalescer,
     workers: LocalBatches,
 }
 
@@ -77,7 +73,6 @@ impl Outbox {
             servers: SendQueues::default(),
             clients: SendQueues::default(),
             policy: SendPolicy::default(),
-            coalescer: ResponseCoalescer::default(),
             workers: LocalBatches::new(worker_index, worker_count),
         }
     }
@@ -120,10 +115,10 @@ impl Outbox {
     pub fn send_deferred_frame(&mut self, destination: Destination, frame: Frame<'_>, turn: &Turn) {
         self.send_frame(destination, frame);
         if let Destination::Server(server) = destination
-            && !turn.pressure.network_delay.is_zero()
+            && let deferral = turn.settings.send.compute_deferral(&turn.load)
+            && !deferral.is_zero()
         {
-            let deadline =
-                turn.now + turn.settings.send.compute_deferral(turn.pressure.network_delay);
+            let deadline = turn.now + deferral;
             self.add_urgency(server, Urgency { deferred_bytes: frame.bytes.len(), deadline });
         }
     }
@@ -200,17 +195,12 @@ impl Outbox {
         self.workers.recycle_batch(batch);
     }
 
-    /// Counts a turn for the send policy. The worker's pings spend `queueing_delay` in queues.
+    /// Lets the send policy follow the load of `turn`, which ends.
     #[inline]
-    pub fn record_turn(&mut self, turn: &Turn, queueing_delay: Duration) {
-        let conditions = SendConditions {
-            queueing_delay,
-            busy_fraction: turn.pressure.busy_fraction,
-            descheduled_fraction: turn.pressure.descheduled_fraction,
-            sibling_count: self.workers.get_worker_count() as u16 - 1,
-        };
+    pub fn record_turn(&mut self, turn: &Turn) {
+        let sibling_count = self.workers.get_worker_count() as u16 - 1;
+        let conditions = SendConditions::from_load(&turn.load, sibling_count);
         self.policy.record_turn(turn.now, &turn.settings.send, conditions);
-        self.coalescer.finish_turn(conditions.busy_fraction);
     }
 
     /// Passes the frames that are due for each other server to `write`, which may take or swap the
@@ -229,8 +219,7 @@ impl Outbox {
         now: Timestamp,
         write: impl FnMut(u32, &mut Vec<u8>),
     ) -> Timestamp {
-        self.coalescer.defer_responses(self.clients.iterate_nonempty(), now);
-        self.clients.write_due_output(&mut self.policy, now, write)
+        self.policy.write_due_responses(&mut self.clients, now, write)
     }
 
     /// Frees the capacity that large frames have left in the queues.

@@ -10,6 +10,7 @@ pub use stampede_base::{
     FetchTicket, KindLatencies, MemoryShare, Pressure, Resources, Settings, TimestampSource,
     output_budget,
 };
+pub use stampede_pacing::{LoadSample, LoadState};
 pub use stampede_partition::feed::FeedMetrics;
 pub use stampede_protocol::handshake::Durability;
 pub use stampede_replication::{self as replication, Replica};

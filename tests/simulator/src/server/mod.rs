@@ -82,6 +82,10 @@ fn scale_settings(options: &Options) -> Settings {
     let mut settings = options.settings.clone();
     let max_bytes = (1024.0 * MAX_READ_TIME.div_duration_f64(options.cpu.kilobyte_cost)) as usize;
     settings.turn.client_bytes = settings.turn.client_bytes.min(max_bytes);
+    // `options.network_delay` delays no packet, unless the options ask for holds.
+    if !options.network_delay.is_zero() && settings.send.free_writes_per_s > 0 {
+        settings.send.free_writes_per_s = u32::MAX;
+    }
     settings.validate_relations().expect("the simulation has valid settings");
     settings
 }

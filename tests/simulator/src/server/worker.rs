@@ -8,7 +8,7 @@ use stampede_protocol::id::ServerId;
 use stampede_protocol::principal::Principal;
 use stampede_protocol::time::Timestamp;
 use stampede_wal::{DiskBatch, LogPressure, SyncReport};
-use stampede_worker::{LocalBatch, Output, Pressure, TurnIo, Worker};
+use stampede_worker::{LoadSample, LocalBatch, Output, Pressure, TurnIo, Worker};
 
 use super::connections::Connections;
 use crate::message::Node;
@@ -159,11 +159,13 @@ impl WorkerThread {
                 is_out_of_memory: self.is_out_of_memory,
                 is_memory_scarce: self.is_out_of_memory,
                 log: self.log_pressure,
+                ..Pressure::default()
+            },
+            load: LoadSample {
                 busy_fraction: self.busy_fraction,
                 idle_time: self.idle_time,
                 descheduled_fraction: self.descheduled_fraction,
-                network_delay: self.network_delay,
-                ..Pressure::default()
+                min_network_delay: self.network_delay,
             },
             read_bytes: 0,
             read_count: 0,
@@ -265,6 +267,7 @@ struct SimulatedIo<'a> {
     connections: &'a mut Connections,
     io: &'a mut Io,
     pressure: Pressure,
+    load: LoadSample,
     /// The bytes that the turn has read from the network.
     read_bytes: usize,
     read_count: u32,
@@ -329,6 +332,10 @@ impl TurnIo for SimulatedIo<'_> {
 
     fn measure_pressure(&self) -> Pressure {
         self.pressure
+    }
+
+    fn measure_load(&self) -> LoadSample {
+        self.load
     }
 
     fn persist_batch(&mut self, _: &Worker, batch: DiskBatch) {

@@ -16,7 +16,10 @@ use std::io;
 use std::time::{Duration, SystemTime};
 
 use clap::{Parser, value_parser};
-use stampede_pacing::{RoundTrips, SendConditions, SendPolicy, SendQueues, SendSettings, Urgency};
+use stampede_pacing::{
+    LoadEstimator, LoadSample, LoadState, RoundTrips, SendConditions, SendPolicy, SendQueues,
+    SendSettings, Urgency,
+};
 use stampede_protocol::time::Timestamp;
 
 use self::load::Load;
@@ -65,6 +68,8 @@ struct Node {
     mesh: Mesh,
     queues: SendQueues<NodeIndex>,
     policy: SendPolicy,
+    load_estimator: LoadEstimator,
+    load_state: LoadState,
     round_trips: RoundTrips,
     next_ping: Timestamp,
 }
@@ -83,7 +88,11 @@ impl Node {
             || self.round_trips.compute_queueing_delay(),
             Load::compute_queueing_delay,
         );
-        let conditions = SendConditions { queueing_delay, ..SendConditions::default() };
+        // Its turns take no time.
+        let sample = LoadSample { idle_time: now - Timestamp(0), ..LoadSample::default() };
+        self.load_state =
+            self.load_estimator.begin_turn(now, sample, Duration::ZERO, queueing_delay);
+        let conditions = SendConditions::from_load(&self.load_state, 0);
         self.policy.record_turn(now, &SendSettings::default(), conditions);
         let send_frames = |peer, frames: &mut Vec<u8>| self.mesh.send_frames(peer, frames);
         deadline = deadline.min(self.queues.write_due_output(&mut self.policy, now, send_frames));
@@ -125,8 +134,7 @@ impl Node {
         if matches!(envelope.message, Message::Ping(_) | Message::Pong(_)) {
             queue.urgency.merge_urgency(Urgency::IMMEDIATE);
         } else if !self.protocol.is_awaited(&envelope.message) {
-            let deferral =
-                SendSettings::default().compute_deferral(self.policy.get_network_delay());
+            let deferral = SendSettings::default().compute_deferral(&self.load_state);
             let urgency = Urgency { deferred_bytes: mesh::MESSAGE_BYTES, deadline: now + deferral };
             queue.urgency.merge_urgency(urgency);
         }
@@ -154,6 +162,8 @@ fn main() -> io::Result<()> {
         mesh: Mesh::connect_nodes(index, servers, node_count, start)?,
         queues: SendQueues::default(),
         policy: SendPolicy::default(),
+        load_estimator: LoadEstimator::default(),
+        load_state: LoadState::default(),
         round_trips: RoundTrips::default(),
         next_ping: Timestamp(0),
     };

@@ -15,10 +15,10 @@ use crate::coverage_marks::Mark;
 
 /// How often a worker decides whether to attach outputs.
 const DECISION_INTERVAL: Duration = Duration::from_millis(25);
-/// How long a released output waits for its receipt, besides two network delays. That is all that a
-/// slow or failed forwarder adds to its latency.
+/// How long a released output waits for its receipt, besides two network delays and the send policy's hold.
+/// That is all that a slow or failed forwarder adds to its latency.
 const MIN_RECEIPT_TIMEOUT: Duration = Duration::from_millis(1);
-const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_millis(20);
+const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_millis(25);
 /// How long the other follower is preferred after a late receipt.
 const AVOIDANCE_DURATION: Duration = Duration::from_millis(500);
 /// The number of receipts that are remembered. Forgetting one only duplicates its outputs.
@@ -145,9 +145,12 @@ impl AttachmentSender {
         destination: Destination,
         Frame { partition, bytes }: Frame<'_>,
         turn: &Turn,
+        outbox: &Outbox,
     ) {
         if !self.receipts.has_receipt(attachment) {
-            let timeout = MIN_RECEIPT_TIMEOUT + 2 * turn.pressure.network_delay;
+            // The forwarder holds its receipt for about as long as this worker would.
+            let timeout =
+                MIN_RECEIPT_TIMEOUT + 2 * turn.load.network_delay + outbox.policy.get_max_hold();
             let deadline = turn.now + timeout.min(MAX_RECEIPT_TIMEOUT);
             let output = UnconfirmedOutput { attachment, destination, partition, deadline };
             self.unconfirmed.push(output, |buffer| buffer.extend_from_slice(bytes));
@@ -183,8 +186,8 @@ impl AttachmentSender {
         self.avoided_until.retain(|_, end| turn.now < *end);
         let watched = peers.iterate_responsive(turn.now);
         let round_trip = watched.map(|server| peers.get_min_round_trip(server)).min();
-        let round_trip = round_trip.unwrap_or_default() + turn.pressure.network_delay;
-        self.is_enabled = round_trip >= turn.settings.min_forwarding_round_trip
-            && turn.pressure.busy_fraction <= turn.settings.max_forwarding_busy_fraction;
+        let round_trip = round_trip.unwrap_or_default() + turn.load.network_delay;
+        self.is_enabled =
+            round_trip >= turn.settings.min_forwarding_round_trip && !turn.load.is_busy();
     }
 }

@@ -79,7 +79,7 @@ impl StreamWindow {
             let target_delay = TARGET_DELAY.max(path_delay.mul_f64(ROUND_TRIP_FACTOR));
             let factor = target_delay.div_duration_f64(delay).min(2.0);
             // A backlogged source refills the window only once in each of its long turns.
-            let round_trip = self.min_delay.max(turn.pressure.queue_delay.min(delay));
+            let round_trip = self.min_delay.max(turn.load.queue_delay.min(delay));
             let rate = RATE_GAIN * self.limit_bytes as f64 / delay.as_secs_f64();
             let useful_bytes = BASE_BYTES + rate.max(MIN_RATE) * round_trip.as_secs_f64();
             let limit_bytes = useful_bytes.min(self.limit_bytes as f64 * factor) as u64;

@@ -98,6 +98,7 @@ impl OutputGate {
                         destination,
                         frame,
                         context.turn,
+                        context.outbox,
                     );
                 } else {
                     context.outbox.send_frame(destination, frame);

@@ -114,7 +114,7 @@ impl RoundSchedule {
         let interval =
             if is_settled { settings.keepalive_interval } else { settings.retransmit_interval };
         // The keepalives and pings of an idle worker share packets. In a busy one they would make a long turn.
-        let is_idle = turn.pressure.busy_fraction < MAX_IDLE_BUSY_FRACTION;
+        let is_idle = turn.load.busy_fraction < MAX_IDLE_BUSY_FRACTION;
         let compute_due_time = |round_time: Timestamp, interval| {
             if is_idle && interval == settings.keepalive_interval {
                 settings.compute_keepalive_time(round_time)

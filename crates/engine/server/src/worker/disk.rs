@@ -5,15 +5,12 @@ use std::sync::atomic::Ordering;
 
 use mio::Registry;
 use stampede_wal::{DiskBatch, EncodedBatch};
-use stampede_worker::{Durability, Pressure, Worker};
+use stampede_worker::{Durability, LoadState, Worker};
 
 use super::Message;
 use crate::disk::DiskRing;
 use crate::state::ServerState;
 
-/// A worker compresses its batches only with CPU time that it can spare. It has some whenever the
-/// device is the limit. See `journal/decisions/disk-path-cost.md`.
-const MAX_COMPRESSING_BUSY_FRACTION: f32 = 0.8;
 /// A smaller batch would rarely save a block.
 const MIN_COMPRESSED_BYTES: usize = 2 << 10;
 
@@ -51,9 +48,9 @@ impl WorkerDisk {
     }
 
     /// Queues the batch of a turn, and calls [`Self::start_sync`].
-    pub fn submit_batch(&mut self, batch: DiskBatch, pressure: &Pressure) {
-        let must_compress = batch.records.len() >= MIN_COMPRESSED_BYTES
-            && pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION;
+    pub fn submit_batch(&mut self, batch: DiskBatch, load: &LoadState) {
+        // A worker has CPU time to spare whenever the device is the limit: `journal/decisions/disk-path-cost.md`.
+        let must_compress = batch.records.len() >= MIN_COMPRESSED_BYTES && !load.is_busy();
         let encode_batch =
             if must_compress { EncodedBatch::with_compression } else { EncodedBatch::new };
         self.state.disk.submit(self.index, encode_batch(batch));

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use mio::Registry;
 use stampede_protocol::time::Timestamp;
 use stampede_wal::DiskBatch;
-use stampede_worker::{MemoryShare, Output, Pressure, TurnIo, Worker};
+use stampede_worker::{LoadSample, MemoryShare, Output, Pressure, TurnIo, Worker};
 use tokio::sync::mpsc;
 
 use super::Message;
@@ -82,9 +81,9 @@ impl WorkerIo {
         self.network.multiplexers.send_frames(&mut self.network.connections);
         self.network.start_dials(core);
         self.network.connections.counters.turn_count += 1;
-        self.network.connections.counters.network_delay = core.get_network_delay();
-        self.network.connections.is_coalescing =
-            core.get_environment().outbox.coalescer.is_active();
+        let environment = core.get_environment();
+        self.network.connections.counters.load = environment.turn.load;
+        self.network.connections.is_coalescing = environment.outbox.policy.is_coalescing();
         self.disk.start_sync();
         self.stored_bytes.update_count(core, &self.state, self.state.read_clock());
     }
@@ -176,12 +175,11 @@ impl TurnIo for WorkerIo {
             is_out_of_disk_space: self.state.disk.is_out_of_space.load(Ordering::Relaxed),
             log: self.state.disk.get_pressure(),
             unstable_bytes: 0,
-            queue_delay: Duration::ZERO,
-            busy_fraction: self.load.get_busy_fraction(),
-            idle_time: self.load.get_total_idle_time(),
-            descheduled_fraction: self.load.get_descheduled_fraction(),
-            network_delay: Duration::ZERO,
         }
+    }
+
+    fn measure_load(&self) -> LoadSample {
+        self.load.get_sample()
     }
 
     fn persist_batch(&mut self, core: &Worker, batch: DiskBatch) {
@@ -196,7 +194,7 @@ impl TurnIo for WorkerIo {
                 self.state.report_failure(error.into());
             }
         }
-        self.disk.submit_batch(batch, &self.measure_pressure());
+        self.disk.submit_batch(batch, &core.get_environment().turn.load);
     }
 
     fn persist_sequencer_record(&mut self, record: Vec<u8>) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use stampede_protocol::time::Timestamp;
+use stampede_worker::LoadSample;
 
 /// The time constant of the busy fraction's exponential average.
 const SMOOTHING_TIME: Duration = Duration::from_millis(200);
@@ -38,17 +39,13 @@ impl LoadMeter {
         self.total_idle_time += duration;
     }
 
-    pub fn get_total_idle_time(&self) -> Duration {
-        self.total_idle_time
-    }
-
-    pub fn get_busy_fraction(&self) -> f32 {
-        self.busy_fraction
-    }
-
-    /// Returns the share of the busy time in which the thread did not run.
-    pub fn get_descheduled_fraction(&self) -> f32 {
-        self.waiting_fraction / self.busy_fraction.max(MIN_BUSY_FRACTION)
+    pub fn get_sample(&self) -> LoadSample {
+        LoadSample {
+            busy_fraction: self.busy_fraction,
+            descheduled_fraction: self.waiting_fraction / self.busy_fraction.max(MIN_BUSY_FRACTION),
+            idle_time: self.total_idle_time,
+            min_network_delay: Duration::ZERO,
+        }
     }
 
     /// Returns the CPU time of the thread since the start of the period that contains the turn which

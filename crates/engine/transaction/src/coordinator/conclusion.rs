@@ -163,7 +163,7 @@ pub(super) fn pace_callers(context: &mut Context, callers: &[Caller], byte_count
 #[inline]
 pub(super) fn start_trace(context: &mut Context, operations: &[u8]) -> Trace {
     let turn = &mut *context.messenger.turn;
-    let mut trace = turn.metrics.start_trace(turn.now, turn.pressure.queue_delay);
+    let mut trace = turn.metrics.start_trace(turn.now, turn.load.queue_delay);
     trace.set_row(|| name_first_row(operations));
     trace
 }

@@ -61,7 +61,7 @@ pub(super) fn handle_schedule(
         let turn = &mut *context.messenger.turn;
         let mut trace = scheduler
             .take_overdue_trace(reservation)
-            .unwrap_or_else(|| turn.metrics.start_trace(now, turn.pressure.queue_delay));
+            .unwrap_or_else(|| turn.metrics.start_trace(now, turn.load.queue_delay));
         trace.set_row(|| {
             iterate_keys(operations)
                 .next()

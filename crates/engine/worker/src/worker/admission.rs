@@ -276,7 +276,7 @@ impl RequestScheduler {
     #[inline]
     pub fn update_limit(&mut self, work: WaitingWork, environment: &Environment) {
         let now = environment.turn.now;
-        let is_saturated = environment.turn.pressure.compute_idle_share() == 0.0;
+        let is_saturated = environment.turn.load.is_busy();
         let running_cost = work.count_requests() * REQUEST_BASE_COST;
         self.detector.update_state(running_cost, self.queue_delay, is_saturated, now);
         let remaining_timeout = self.detector.get_timeout().saturating_sub(self.queue_delay);

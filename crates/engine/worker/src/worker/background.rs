@@ -196,7 +196,7 @@ fn get_chunk_work_bytes(environment: &Environment) -> usize {
 }
 
 fn get_chunks_per_turn(environment: &Environment) -> u64 {
-    let is_backlogged = environment.turn.pressure.queue_delay >= BACKLOG_DELAY;
+    let is_backlogged = environment.turn.load.queue_delay >= BACKLOG_DELAY;
     if is_backlogged { BACKLOGGED_CHUNKS_PER_TURN } else { CHUNKS_PER_TURN }
 }
 

@@ -63,11 +63,7 @@ impl Worker {
         }
         let frames = &input[..input.len() - remainder.len()];
         if let Origin::Client(client) = origin {
-            self.environment.outbox.coalescer.record_read(
-                client.connection_id,
-                frames,
-                arrival_time,
-            );
+            self.environment.outbox.policy.record_read(client.connection_id, frames, arrival_time);
         }
         Ok(frames.len())
     }

@@ -33,8 +33,7 @@ impl PartitionScan {
 
     /// Returns the partition indexes to visit in `turn`.
     pub fn take_step(&mut self, partitions: &PartitionTable, turn: &Turn) -> Range<usize> {
-        if turn.pressure.busy_fraction < MIN_BUSY_FRACTION
-            || partitions.count_slots() < MIN_SLOT_COUNT
+        if turn.load.busy_fraction < MIN_BUSY_FRACTION || partitions.count_slots() < MIN_SLOT_COUNT
         {
             return self.take_remainder(partitions);
         }

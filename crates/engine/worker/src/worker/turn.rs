@@ -16,6 +16,7 @@ use std::time::Duration;
 use stampede_base::output_budget::count_output_bytes;
 use stampede_base::{DiskBatch, Pressure, select_panel};
 use stampede_mutation::is_mutated;
+use stampede_pacing::LoadSample;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 
@@ -50,8 +51,11 @@ pub trait TurnIo {
     /// Returns its size.
     fn receive_from_client(&mut self, worker: &mut Worker) -> usize;
 
-    /// Returns the load of the worker and its server. The worker measures the queue delay itself.
+    /// Returns how near the server is to the limits of its memory and its disk.
     fn measure_pressure(&self) -> Pressure;
+
+    /// Returns the use of the worker's core. The worker measures the delays itself.
+    fn measure_load(&self) -> LoadSample;
 
     /// Passes the `batch` of `worker` to the write-ahead log.
     fn persist_batch(&mut self, worker: &Worker, batch: DiskBatch);
@@ -67,7 +71,7 @@ pub trait TurnIo {
 impl Worker {
     /// Runs one turn that starts at `now`. Returns when the next one is due if no input arrives.
     pub fn run_turn(&mut self, now: Timestamp, io: &mut impl TurnIo) -> Timestamp {
-        self.begin_turn(now, io.measure_pressure());
+        self.begin_turn(now, io.measure_pressure(), io.measure_load());
         io.receive_local_input(self);
         io.receive_from_peers(self);
         // The sync of what the followers have accepted overlaps the rest of the turn.
@@ -114,22 +118,17 @@ impl Worker {
         self.environment.turn.advance_time(now);
     }
 
-    /// Returns the time that a round trip to a peer currently spends in queues of the network.
-    pub fn get_network_delay(&self) -> Duration {
-        self.environment.outbox.policy.get_network_delay()
-    }
-
-    fn begin_turn(&mut self, now: Timestamp, pressure: Pressure) {
+    fn begin_turn(&mut self, now: Timestamp, pressure: Pressure, sample: LoadSample) {
         let queue_delay = self.get_queue_delay();
         self.ingress.queue_delay.advance_period(now);
         let pause = now - self.environment.turn.start_time;
         let turn = &mut self.environment.turn;
         turn.advance_time(now);
         turn.start_time = now;
-        let network_delay = self.get_network_delay().max(pressure.network_delay);
-        let unstable_bytes = self.environment.replication.get_unstable_bytes();
-        self.environment.turn.pressure =
-            Pressure { queue_delay, network_delay, unstable_bytes, ..pressure };
+        let Environment { turn, peers, replication, .. } = &mut self.environment;
+        turn.pressure = Pressure { unstable_bytes: replication.get_unstable_bytes(), ..pressure };
+        turn.load =
+            self.load_estimator.begin_turn(now, sample, queue_delay, peers.get_queueing_delay());
         self.admission.begin_turn(now);
         self.engine.begin_turn(now);
         if self.replay.take().is_some() {
@@ -193,7 +192,7 @@ impl Worker {
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
         self.discard_unused_clock_agreement();
         let turn = &self.environment.turn;
-        self.engine.check_timeouts(turn.start_time, turn.pressure.compute_idle_share() == 0.0);
+        self.engine.check_timeouts(turn.start_time, turn.load.is_busy());
         let shutdown_deadline = self.advance_shutdown();
         let Environment { turn, view, outbox, .. } = &mut self.environment;
         view.limits.expire_notices(turn.now);
@@ -236,7 +235,7 @@ impl Worker {
     }
 
     fn run_maintenance(&mut self) -> Timestamp {
-        self.environment.turn.pressure.queue_delay = self.get_queue_delay();
+        self.environment.turn.load.queue_delay = self.get_queue_delay();
         let (agent, mut context) = self.split_agent();
         let agent_deadline = agent.finish_turn(&mut context);
         let engine_deadline = self.engine.finish_turn(self.environment.turn.now);
@@ -274,7 +273,7 @@ impl Worker {
         }
         let written_version = self.environment.get_written_version();
         let Environment { turn, peers, outbox, version_frame, .. } = &mut self.environment;
-        outbox.record_turn(turn, peers.get_queueing_delay());
+        outbox.record_turn(turn);
         let server_deadline = outbox.drain_servers(turn.now, |id, frames| {
             if !version_frame.is_empty() && !is_mutated("version-not-sent-to-peers") {
                 frames.splice(..0, version_frame.iter().copied());

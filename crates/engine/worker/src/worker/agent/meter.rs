@@ -160,16 +160,16 @@ impl WorkerMeter {
     /// Follows the worker's pressure. Returns whether to ask for an early report.
     #[inline]
     pub fn observe_pressure(&mut self, context: &mut AgentContext<'_>) -> bool {
-        let Turn { now, pressure, ref metrics, .. } = context.environment.turn;
+        let Turn { now, load, ref metrics, .. } = context.environment.turn;
         self.turn_count = self.turn_count.saturating_add(1);
         let elapsed = now - std::mem::replace(&mut self.observed_at, now);
         self.network_delay_integral +=
-            (pressure.network_delay.as_micros() * elapsed.as_micros()) as u64;
+            (load.network_delay.as_micros() * elapsed.as_micros()) as u64;
         let committed_count = context.engine.statistics.counters.committed_count;
         // A stall is no work, and no move would end it.
-        let idle_time = pressure.idle_time + self.stalls.total_duration;
+        let idle_time = load.idle_time + self.stalls.total_duration;
         let reading = Reading { time: now, idle_time, committed_count };
-        if self.detector.record_turn(reading, pressure.queue_delay) {
+        if self.detector.record_turn(reading, load.queue_delay) {
             // The time before a load step would dilute the rates.
             self.restart_windows(context.partitions, now);
             self.rates_known_at = now + MIN_WINDOW;
@@ -177,9 +177,9 @@ impl WorkerMeter {
         let is_alert_due = self.next_alert_at <= now
             && (self.detector.is_saturated()
                 || is_slow_under_load(
-                    pressure.busy_fraction,
+                    load.busy_fraction,
                     metrics.get_tail_latency(),
-                    pressure.network_delay,
+                    load.network_delay,
                 ));
         if is_alert_due {
             self.next_alert_at = now + ALERT_INTERVAL;
@@ -283,12 +283,12 @@ impl WorkerMeter {
         let busy_fraction = if self.detector.is_fully_busy() {
             1.0
         } else {
-            environment.turn.pressure.busy_fraction.min(1.0 - stalled_fraction)
+            environment.turn.load.busy_fraction.min(1.0 - stalled_fraction)
         };
         let turn_duration =
             window.mul_f32(busy_fraction) / std::mem::take(&mut self.turn_count).max(1);
         // A ping waits for the end of its turn, and its pong for the next turn.
-        let work_delay = 2 * turn_duration + environment.turn.pressure.queue_delay;
+        let work_delay = 2 * turn_duration + environment.turn.load.queue_delay;
         let ping_delay = environment.peers.get_ping_delay().saturating_sub(work_delay);
         let report = WorkerReport {
             worker_index: environment.turn.worker_index,

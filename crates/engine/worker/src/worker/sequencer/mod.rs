@@ -168,7 +168,7 @@ impl Environment {
                 is_network_slow: round_trip
                     .filter(|time| !time.is_zero())
                     .map(|time| time >= SLOW_ROUND_TRIP),
-                network_delay: turn.pressure.network_delay,
+                network_delay: turn.load.network_delay,
             };
             node.update_policy(&topology, turn.now);
         }
