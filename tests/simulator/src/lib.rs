@@ -38,8 +38,8 @@ pub use message::{Body, Message, Node, Verdict};
 pub use network::NetworkOptions;
 pub use options::{CpuOptions, Options};
 pub use random::{
-    BatchReport, FAILOVER_LIMIT, RunReport, run_holds, run_seed, run_seed_with_options, run_seeds,
-    run_standby,
+    BatchReport, FAILOVER_LIMIT, MANY_SERVER_RUN_INTERVAL, RunReport, run_holds, run_seed,
+    run_seed_with_options, run_seeds, run_standby,
 };
 pub use server::{DiskCondition, DiskDamage, DiskSnapshot};
 pub use simulation::sale_latency::{

@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::Parser;
+use stampede_sim::MANY_SERVER_RUN_INTERVAL;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,6 +22,9 @@ struct Arguments {
     /// The number of consecutive seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Runs only those of the seeds that have 9 to 64 servers.
+    #[arg(long)]
+    many_servers: bool,
     /// The number of threads [default: one per core].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -30,11 +34,13 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, max_failures } = Arguments::parse();
+    let Arguments { seed, count, many_servers, threads, max_failures } = Arguments::parse();
     let thread_count = threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
     stampede_sim::install_tracing();
-    let report =
-        stampede_sim::run_seeds(seed..seed.saturating_add(count), thread_count, max_failures);
+    let seeds = (seed..seed.saturating_add(count)).filter(|seed| {
+        !many_servers || seed % MANY_SERVER_RUN_INTERVAL == MANY_SERVER_RUN_INTERVAL - 1
+    });
+    let report = stampede_sim::run_seeds(seeds, thread_count, max_failures);
     println!("{report}");
     if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

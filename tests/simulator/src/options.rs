@@ -176,6 +176,16 @@ impl Options {
         options
     }
 
+    /// Gives drawn options 9 to 64 servers, most of which share no partition.
+    pub fn draw_many_servers(&mut self, rng: &mut impl Rng) {
+        let server_count = choose_value(rng, [9, 9, 10, 12, 12, 16, 16, 24, 33, 64]);
+        let max_worker_count = if server_count <= 16 { 2 } else { 1 };
+        self.worker_counts =
+            (0..server_count).map(|_| rng.random_range(1..=max_worker_count)).collect();
+        self.partition_count = choose_value(rng, [6, server_count / 2, server_count]);
+        self.invariant_check_interval = 5;
+    }
+
     /// Draws a cluster whose workers have so many partitions that a turn exceeds its batch limits.
     pub fn draw_large(seed: u64, rng: &mut impl Rng) -> Self {
         let server_count = rng.random_range(3..=4);

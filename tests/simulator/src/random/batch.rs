@@ -1,9 +1,7 @@
 //! Runs a range of seeds on several threads.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fmt, thread};
 
@@ -34,14 +32,15 @@ pub struct BatchReport {
 /// Runs `seeds` on `thread_count` threads, until `max_failure_count` of them have failed.
 ///
 /// Where a panic aborts the process, the name of the panicking thread gives the seed.
-pub fn run_seeds(seeds: Range<u64>, thread_count: usize, max_failure_count: usize) -> BatchReport {
-    let (next_seed, batch) = (AtomicU64::new(seeds.start), Mutex::new(BatchReport::default()));
+pub fn run_seeds(
+    seeds: impl Iterator<Item = u64> + Send,
+    thread_count: usize,
+    max_failure_count: usize,
+) -> BatchReport {
+    let (seeds, batch) = (Mutex::new(seeds), Mutex::new(BatchReport::default()));
+    let take_seed = || seeds.lock().expect("no thread panics while it takes a seed").next();
     let run_until_done = || {
-        loop {
-            let seed = next_seed.fetch_add(1, Ordering::Relaxed);
-            if seed >= seeds.end {
-                return;
-            }
+        while let Some(seed) = take_seed() {
             let result = run_in_named_thread(seed);
             let mut batch = batch.lock().expect("no thread panics while it holds the report");
             batch.add_result(seed, result);

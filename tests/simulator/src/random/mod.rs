@@ -31,6 +31,10 @@ const MIN_OVERRUN_COUNT: u64 = 3;
 /// One seed of this many has hundreds of partitions and of concurrent transactions.
 const LARGE_RUN_INTERVAL: u64 = 49;
 const MAX_LARGE_RUN_DURATION: Duration = Duration::from_secs(3);
+/// One seed of this many, unless it is one of those, has 9 to 64 servers. Its remainder is the highest.
+pub const MANY_SERVER_RUN_INTERVAL: u64 = 41;
+/// The share of those seeds whose machines stall, and the share of the machines that then do.
+const STALL_PROBABILITY: f64 = 0.5;
 /// One seed of this many reads hot rows at a high rate.
 const HOT_READ_RUN_INTERVAL: u64 = 11;
 const HOT_READ_RUN_DURATION: Duration = Duration::from_secs(2);
@@ -80,6 +84,12 @@ pub fn run_seed_with_options(seed: u64, adjust_options: impl FnOnce(&mut Options
     } else {
         (Options::draw_random(seed, &mut rng), WorkloadOptions::draw_random(&mut rng))
     };
+    let has_many_servers =
+        !is_large && seed % MANY_SERVER_RUN_INTERVAL == MANY_SERVER_RUN_INTERVAL - 1;
+    if has_many_servers {
+        options.draw_many_servers(&mut rng);
+        workload.group_count *= 3;
+    }
     let has_hot_reads = !is_large && seed.is_multiple_of(HOT_READ_RUN_INTERVAL);
     if has_hot_reads {
         workload = WorkloadOptions::create_hot_reads();
@@ -93,7 +103,11 @@ pub fn run_seed_with_options(seed: u64, adjust_options: impl FnOnce(&mut Options
     let mut simulation = Simulation::new(options);
     simulation.start_workload(workload);
     let duration = Duration::from_secs(choose_value(&mut rng, [1, 1, 1, 2, 3, 3, 3, 6, 6, 20]));
-    let duration = if is_large { duration.min(MAX_LARGE_RUN_DURATION) } else { duration };
+    if has_many_servers && rng.random_bool(STALL_PROBABILITY) {
+        stall_random_machines(&mut simulation, &mut rng);
+    }
+    let duration =
+        if is_large || has_many_servers { duration.min(MAX_LARGE_RUN_DURATION) } else { duration };
     let duration = if has_hot_reads { HOT_READ_RUN_DURATION } else { duration };
     FaultInjector::new(rng.random()).run(&mut simulation, duration);
     simulation.check_history();
@@ -124,6 +138,17 @@ pub fn run_seed_with_options(seed: u64, adjust_options: impl FnOnce(&mut Options
         committed_count,
         max_commit_gap,
         marks,
+    }
+}
+
+/// Stalls some servers and clients for up to half of the time, until the faults are repaired.
+fn stall_random_machines(simulation: &mut Simulation, rng: &mut SmallRng) {
+    let clients = (0..simulation.get_options().client_count).map(Node::Client);
+    for node in simulation.list_servers().into_iter().map(Node::Server).chain(clients) {
+        if rng.random_bool(STALL_PROBABILITY) {
+            let mean_stall = Duration::from_millis(choose_value(rng, [2, 30]));
+            simulation.set_stalls(node, rng.random_range(0.0..0.5), mean_stall);
+        }
     }
 }
 

@@ -37,6 +37,7 @@ mod reads;
 mod restarts;
 mod sale;
 mod sale_delays;
+mod scale_profile;
 mod sequencer;
 mod shared_rounds;
 mod slow_clients;
