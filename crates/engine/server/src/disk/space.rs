@@ -22,8 +22,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// every replica.
 const SLOW_SAMPLE_INTERVAL: Duration = Duration::from_millis(450);
 const AMPLE_BYTES: u64 = 1 << 30;
-/// A count visits every replica of a worker.
+/// A count visits every replica of a worker in one turn.
 const MIN_COUNT_INTERVAL: Duration = Duration::from_millis(2);
+/// Far from the limit, the samples supply the count before it is due. A busy worker spreads those over many turns.
+const MAX_COUNT_INTERVAL: Duration = SLOW_SAMPLE_INTERVAL.saturating_mul(2);
 /// Growth is accepted again once the data is this part below its limit.
 const HYSTERESIS_DIVISOR: u64 = 32;
 
@@ -117,12 +119,22 @@ impl StoredBytesCounter {
         let interval = if is_out_of_space.load(Ordering::Relaxed) {
             SAMPLE_INTERVAL
         } else {
-            compute_min_fill_time(state, free_bytes).clamp(MIN_COUNT_INTERVAL, SLOW_SAMPLE_INTERVAL)
+            compute_min_fill_time(state, free_bytes).clamp(MIN_COUNT_INTERVAL, MAX_COUNT_INTERVAL)
         };
         if self.counted_at.is_none_or(|time| now - time >= interval) {
-            self.counted_at = Some(now);
-            let old_bytes = std::mem::replace(&mut self.byte_count, core.count_stored_bytes());
-            stored_bytes.fetch_add(self.byte_count.wrapping_sub(old_bytes), Ordering::Relaxed);
+            self.record_count(core.count_stored_bytes(), now, state);
+        }
+    }
+
+    /// Takes a `byte_count` from a pass that began at `start_time`, unless a later pass has ended.
+    pub fn record_count(&mut self, byte_count: u64, start_time: Timestamp, state: &ServerState) {
+        if self.counted_at.is_none_or(|time| time <= start_time) {
+            self.counted_at = Some(start_time);
+            let old_bytes = std::mem::replace(&mut self.byte_count, byte_count);
+            state
+                .disk
+                .stored_bytes
+                .fetch_add(byte_count.wrapping_sub(old_bytes), Ordering::Relaxed);
             state.disk.update_growth_refusal();
         }
     }

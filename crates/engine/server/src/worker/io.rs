@@ -35,7 +35,7 @@ pub(super) struct WorkerIo {
     pub network: Network,
     pub disk: WorkerDisk,
     pub load: LoadMeter,
-    stored_bytes: StoredBytesCounter,
+    pub stored_bytes: StoredBytesCounter,
     /// Whether this worker is counted in [`ServerState::full_queue_count`].
     is_queue_full: bool,
     pub must_publish_status: bool,

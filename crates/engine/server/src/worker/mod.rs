@@ -219,6 +219,7 @@ impl WorkerLoop {
     fn advance_status_scan(&mut self, now: Timestamp) {
         let Some(scan) = &mut self.status_scan else { return };
         let Some((metrics, readiness)) = self.core.advance_status_scan(scan) else { return };
+        self.io.stored_bytes.record_count(metrics.stored_bytes, scan.get_start_time(), &self.state);
         self.status_scan = None;
         let status = WorkerStatus {
             published_at: Some(now),

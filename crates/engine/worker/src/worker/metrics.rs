@@ -46,6 +46,8 @@ pub struct WorkerMetrics {
     pub intent_count: u64,
     /// The memory that the replicated state of all copies occupies.
     pub byte_count: u64,
+    /// See [`Worker::count_stored_bytes`].
+    pub stored_bytes: u64,
     /// The size of the largest copy, or of the largest incoming image.
     pub max_image_bytes: u64,
     /// The memory of the log that is retained for lagging followers and image streams.
@@ -77,12 +79,15 @@ impl Worker {
         let byte_counts = self.iterate_replicas().map(|replica| {
             replica.get_state().get_byte_count().max(replica.get_local_copy().count_staged_bytes())
         });
-        // A final checkpoint also holds the entries that are uncommitted or unapplied.
-        let entry_bytes = match self.environment.turn.settings.durability {
+        byte_counts.sum::<u64>() + self.count_checkpointed_entry_bytes()
+    }
+
+    /// A final checkpoint also holds the entries that are uncommitted or unapplied.
+    fn count_checkpointed_entry_bytes(&self) -> u64 {
+        match self.environment.turn.settings.durability {
             Durability::Memory => self.environment.replication.get_unstable_bytes(),
             Durability::Disk => 0,
-        };
-        byte_counts.sum::<u64>() + entry_bytes
+        }
     }
 
     /// Returns the counters of the transaction layer alone, in constant time.
@@ -102,6 +107,7 @@ impl Worker {
         let environment = &self.environment;
         let peers = &environment.peers;
         WorkerMetrics {
+            stored_bytes: partition_metrics.stored_bytes + self.count_checkpointed_entry_bytes(),
             retained_log_bytes: environment.replication.get_log_bytes(),
             discarded_bytes: environment
                 .replication
@@ -146,7 +152,6 @@ impl Worker {
             metrics.primaryless_count +=
                 u64::from(!environment.inspect(replica).has_available_primary());
             metrics.row_count += count_records(Space::Rows);
-            metrics.byte_count += replica.get_state().get_byte_count();
             if let Some(report) = environment.inspect(replica).get_report() {
                 if transaction::is_awaiting_restore(replica.get_state()) {
                     metrics.awaiting_restore_count += 1;
@@ -174,11 +179,12 @@ impl Worker {
         }
         for partition in self.partitions.iterate_range(indexes) {
             let (replica, copy) = (&partition.replica, partition.replica.get_local_copy());
-            let incoming_bytes = copy.estimate_fetch_bytes().max(copy.count_staged_bytes());
-            metrics.max_image_bytes = metrics
-                .max_image_bytes
-                .max(replica.get_state().get_byte_count())
-                .max(incoming_bytes);
+            let (byte_count, staged_bytes) =
+                (replica.get_state().get_byte_count(), copy.count_staged_bytes());
+            metrics.byte_count += if replica.has_copy() { byte_count } else { 0 };
+            metrics.stored_bytes += byte_count.max(staged_bytes);
+            metrics.max_image_bytes = (metrics.max_image_bytes.max(byte_count))
+                .max(copy.estimate_fetch_bytes().max(staged_bytes));
             if let Some(service) = partition.service.get_transactions() {
                 service.add_feed_metrics(&mut metrics.feeds, environment.turn.now);
             }

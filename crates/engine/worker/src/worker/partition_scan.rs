@@ -22,7 +22,7 @@ const MIN_SLOT_COUNT: usize = 512;
 
 /// The position of a pass over a [`PartitionTable`].
 pub(crate) struct PartitionScan {
-    start_time: Timestamp,
+    pub start_time: Timestamp,
     next_index: usize,
 }
 

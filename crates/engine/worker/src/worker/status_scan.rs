@@ -1,5 +1,7 @@
 //! Computes the metrics and the readiness of a worker over several turns.
 
+use stampede_protocol::time::Timestamp;
+
 use super::lifecycle::PartitionReadiness;
 use super::partition_scan::PartitionScan;
 use super::{NotReady, Worker, WorkerMetrics};
@@ -9,6 +11,13 @@ pub struct StatusScan {
     position: PartitionScan,
     metrics: WorkerMetrics,
     readiness: PartitionReadiness,
+}
+
+impl StatusScan {
+    /// Returns when the scan began.
+    pub fn get_start_time(&self) -> Timestamp {
+        self.position.start_time
+    }
 }
 
 impl Worker {
