@@ -4,7 +4,7 @@
 //! then asks for a bounded part of the rest. So the size of a page is known before it is read, and only
 //! partitions that have just answered get a long timeout.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,10 @@ const UNPACED_ROUND_COUNT: u8 = 2;
 /// worker runs no transaction while it reads or deletes the changes of one fetch.
 const PACED_FETCH_BYTES: u32 = 48 << 10;
 const PACED_FETCH_DIVISOR: u32 = 16;
+/// A partition with a backlog of this size is busy. Its worker would otherwise sort the changes of a whole
+/// round of polls in one turn.
+const BUSY_BACKLOG_BYTES: u64 = 32 << 10;
+const MAX_BUSY_PARTITION_COUNT: usize = 16;
 /// A consumer that polls less often needs whole pages.
 const MAX_PACED_CALL_INTERVAL: Duration = Duration::from_millis(50);
 /// The size of a page is this much, doubled once for each of its [`ReadState::page_scale`].
@@ -63,6 +67,9 @@ pub(super) struct PageCursor {
     pub state: ReadState,
     #[serde(deserialize_with = "read_trailing_field")]
     pub round: PollRound,
+    /// The partitions with many changes. They are polled with every batch until a poll finds none.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub busy_partitions: BTreeSet<PartitionId>,
 }
 
 /// What a consumer has learned about its feed and its connections.
@@ -179,15 +186,17 @@ impl PartitionRequest {
 impl PageCursor {
     /// Decodes a cursor of the feed `name`, or creates the first one.
     pub fn decode(name: &str, bytes: Option<&[u8]>) -> Result<Self, Error> {
-        let is_valid = |Self { receipts, failed_partitions, state, round, .. }: &Self| {
-            receipts
-                .len()
-                .max(failed_partitions.len())
-                .max(state.backlogs.len())
-                .max(round.backlog_timestamps.len())
-                <= 4 * POLLED_PARTITION_COUNT
-                && (state.feed_id.is_none() || state.name == name)
-        };
+        let is_valid =
+            |Self { receipts, failed_partitions, state, round, busy_partitions, .. }: &Self| {
+                receipts
+                    .len()
+                    .max(failed_partitions.len())
+                    .max(state.backlogs.len())
+                    .max(round.backlog_timestamps.len())
+                    <= 4 * POLLED_PARTITION_COUNT
+                    && busy_partitions.len() <= MAX_BUSY_PARTITION_COUNT
+                    && (state.feed_id.is_none() || state.name == name)
+            };
         let cursor = bytes.map_or(Some(Self::default()), |bytes| decode(bytes).ok());
         let mut cursor = cursor.filter(is_valid).ok_or_else(|| {
             Error::new(
@@ -205,6 +214,18 @@ impl PageCursor {
     /// Returns whether the consumer keeps up.
     pub fn is_paced(&self) -> bool {
         self.round_count >= UNPACED_ROUND_COUNT
+    }
+
+    /// Records that `partition` had a backlog of `backlog_bytes` after its last receipt.
+    pub fn record_backlog(&mut self, partition: PartitionId, backlog_bytes: u64) {
+        if backlog_bytes == 0 {
+            self.busy_partitions.remove(&partition);
+        } else if backlog_bytes >= BUSY_BACKLOG_BYTES
+            && self.busy_partitions.len() < MAX_BUSY_PARTITION_COUNT
+            && self.is_paced()
+        {
+            self.busy_partitions.insert(partition);
+        }
     }
 
     /// Removes the backlogs that the next page fetches, and returns their requests.

@@ -80,6 +80,7 @@ impl<'a> PageReader<'a> {
             .state
             .backlogs
             .retain(|backlog| partitions.binary_search(&backlog.partition).is_ok());
+        cursor.busy_partitions.retain(|partition| partitions.binary_search(partition).is_ok());
         cursor.round.select_segment(&partitions);
         for backlog in &cursor.state.backlogs {
             cursor.round.backlog_timestamps.entry(backlog.partition).or_default();
@@ -180,7 +181,7 @@ impl<'a> PageReader<'a> {
         state.backlogs.len() <= REVISITED_PARTITION_COUNT && state.fetch_credit.is_zero()
     }
 
-    /// Adds the polls of the next partitions, and of those that have failed or wait, to `requests`.
+    /// Adds the polls of the next partitions, and of those that are busy, have failed or wait, to `requests`.
     fn plan_polls(
         &mut self,
         requests: &mut BTreeMap<PartitionId, PartitionRequest>,
@@ -199,7 +200,8 @@ impl<'a> PageReader<'a> {
         };
         let next_partitions =
             iterate_in_poll_order(&self.partitions, cursor.next_index).take(batch_length);
-        let poll_count = next_partitions.len() + self.waiting_partitions.len();
+        let poll_count =
+            next_partitions.len() + cursor.busy_partitions.len() + self.waiting_partitions.len();
         let max_bytes =
             cursor.compute_poll_bytes(sum_max_bytes(requests)) / poll_count.max(1) as u32;
         cursor.round.start_batch(cursor.next_index == 0, unix_time);
@@ -213,8 +215,11 @@ impl<'a> PageReader<'a> {
         let poll_timeout = cursor.draw_poll_timeout(min_timeout, runtime.draw_random() as u16);
         let revisited_partitions =
             self.waiting_partitions.drain(..).take(REVISITED_PARTITION_COUNT);
-        for partition in
-            next_partitions.chain(&cursor.failed_partitions).copied().chain(revisited_partitions)
+        for partition in next_partitions
+            .chain(&cursor.busy_partitions)
+            .chain(&cursor.failed_partitions)
+            .copied()
+            .chain(revisited_partitions)
         {
             // Unlike a poll, a receipt waits for a sync.
             let has_new_receipt = cursor.receipts.contains_key(&partition)
@@ -314,6 +319,7 @@ impl<'a> PageReader<'a> {
                         self.cursor.state.backlogs.clear();
                     }
                     self.cursor.failed_partitions.push(partition);
+                    self.cursor.busy_partitions.remove(&partition);
                     self.cursor.round.record_response(partition, CommitTimestamp::ZERO);
                     self.last_error = Some(error);
                 }
@@ -345,6 +351,7 @@ impl<'a> PageReader<'a> {
         page: ChangePage,
         is_fetch: bool,
     ) -> Result<(), Error> {
+        self.cursor.record_backlog(partition, page.backlog_bytes);
         let PageCursor { receipts, round_count, state, round, .. } = &mut self.cursor;
         round.record_data_loss(page.data_loss_index);
         let is_delivered = is_fetch && page.lost_count > 0 || !page.changes.is_empty();

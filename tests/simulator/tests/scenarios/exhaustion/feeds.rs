@@ -1,5 +1,6 @@
 //! What a change feed retains while nobody reads it.
 
+mod busy_partitions;
 mod deletions;
 mod incarnations;
 mod long_backlogs;
