@@ -46,7 +46,7 @@ A cell has the coefficients of the logarithms of the checkout p50 and p99, times
 | No zeros ahead of the log | +3, +3 | | |
 
 `flash-sale` at 500,000 tx/s had +5 and +6 for the second read, 0 and -2 for the deferred sync, and -5 for coalescing, all with a standard error of 5.
-So the second read and the deferred sync apply only while responses are coalesced.
+So the second read and the deferred sync applied only while responses were coalesced. Both were [later deleted](one-load-state.md).
 
 ## Half of the saving went to acknowledgements
 
