@@ -14,6 +14,7 @@ use stampede_protocol::time::Timestamp;
 use crate::coalescing::ResponseCoalescer;
 use crate::load::compute_sample_weight;
 use crate::thresholds::load::{SMOOTHING_DIVISOR, TOLERATED_DELAY, UPDATE_INTERVAL};
+use crate::thresholds::send::{FREE_WRITES_PER_S, INTERVAL_FACTOR, MAX_DEFERRAL, MAX_HOLD};
 use crate::{LoadState, SendQueues};
 
 /// The quietest connection waits for this many usual intervals.
@@ -39,11 +40,11 @@ pub struct SendSettings {
 impl Default for SendSettings {
     fn default() -> Self {
         Self {
-            free_writes_per_s: 1000,
+            free_writes_per_s: FREE_WRITES_PER_S,
             tolerated_delay: TOLERATED_DELAY,
-            interval_factor: 1.5,
-            max_hold: Duration::from_millis(15),
-            max_deferral: Duration::from_millis(25),
+            interval_factor: INTERVAL_FACTOR,
+            max_hold: MAX_HOLD,
+            max_deferral: MAX_DEFERRAL,
         }
     }
 }

@@ -127,3 +127,31 @@ pub mod coalescing {
     /// No response waits once its request is this old.
     pub const MAX_AGE: Duration = Duration::from_millis(12);
 }
+
+/// The defaults of [`SendSettings`](crate::SendSettings).
+pub mod send {
+    use super::Duration;
+
+    /// The socket writes per second that never wait.
+    pub const FREE_WRITES_PER_S: u32 = 1000;
+    /// The usual time between two writes to one connection, as a multiple of the delay.
+    pub const INTERVAL_FACTOR: f32 = 1.5;
+    /// The longest wait of a frame that a transaction needs.
+    pub const MAX_HOLD: Duration = Duration::from_millis(15);
+    /// The longest wait of any other frame.
+    pub const MAX_DEFERRAL: Duration = Duration::from_millis(25);
+}
+
+/// When followers send the outputs of a primary (R17).
+pub mod forwarding {
+    use super::Duration;
+
+    /// How often a worker decides whether to attach outputs.
+    pub const DECISION_INTERVAL: Duration = Duration::from_millis(25);
+    /// How long a released output waits for its receipt, besides two network delays and the send policy's hold.
+    pub const MIN_RECEIPT_TIMEOUT: Duration = Duration::from_millis(1);
+    /// The most that a slow or failed forwarder adds to the latency of an output.
+    pub const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_millis(25);
+    /// How long the other follower is preferred after a late receipt.
+    pub const AVOIDANCE_DURATION: Duration = Duration::from_millis(500);
+}

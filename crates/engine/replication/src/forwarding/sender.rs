@@ -1,9 +1,10 @@
 //! The primary's side: when to attach outputs, and sending them itself if their receipt is late.
 
-use std::time::Duration;
-
 use rustc_hash::FxHashMap;
 use stampede_base::{ByteQueue, Turn};
+use stampede_pacing::thresholds::forwarding::{
+    AVOIDANCE_DURATION, DECISION_INTERVAL, MAX_RECEIPT_TIMEOUT, MIN_RECEIPT_TIMEOUT,
+};
 use stampede_protocol::forwarding::{Attachment, ForwardingMessage, Recipient, write_output};
 use stampede_protocol::frame::{Frame, FrameBody};
 use stampede_protocol::id::{LogPosition, PartitionId, ServerId};
@@ -13,14 +14,6 @@ use stampede_transport::{Destination, FailureDetector, Outbox};
 
 use crate::coverage_marks::Mark;
 
-/// How often a worker decides whether to attach outputs.
-const DECISION_INTERVAL: Duration = Duration::from_millis(25);
-/// How long a released output waits for its receipt, besides two network delays and the send policy's hold.
-/// That is all that a slow or failed forwarder adds to its latency.
-const MIN_RECEIPT_TIMEOUT: Duration = Duration::from_millis(1);
-const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_millis(25);
-/// How long the other follower is preferred after a late receipt.
-const AVOIDANCE_DURATION: Duration = Duration::from_millis(500);
 /// The number of receipts that are remembered. Forgetting one only duplicates its outputs.
 const RECEIPT_SLOT_COUNT: usize = 1 << 14;
 
