@@ -20,7 +20,8 @@ def recipes(monkeypatch: pytest.MonkeyPatch) -> dict[str, Any]:
     """The functions of the recipes, with the installed programs first in the path."""
     directories = [BINARY.parent, Path(sys.executable).parent, os.environ["PATH"]]
     monkeypatch.setenv("PATH", os.pathsep.join(map(str, directories)))
-    page, functions = (DOCS_DIRECTORY / "guides/recipes.md").read_text(), {}
+    page = (DOCS_DIRECTORY / "guides/recipes.md").read_text()
+    functions: dict[str, Any] = {}
     exec("".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL)), functions)
     return functions
 
@@ -37,7 +38,6 @@ def test_tutorial_prints_what_it_shows(recipes: dict[str, Any], tmp_path: Path) 
         cluster = json.loads((tmp_path / "shop-data/cluster.json").read_text())
         environment = os.environ | {"STAMPEDE_CLUSTER": cluster["connection_string"]}
         for command, expected in steps:
-            options = {"cwd": tmp_path, "env": environment, "timeout": 120}
             output = subprocess.run(
                 command,
                 shell=True,
@@ -45,7 +45,9 @@ def test_tutorial_prints_what_it_shows(recipes: dict[str, Any], tmp_path: Path) 
                 text=True,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,
-                **options,
+                cwd=tmp_path,
+                env=environment,
+                timeout=120,
             ).stdout
             # The response to one checkout can be lost with the killed server.
             if "'already ordered': 1" in output:
