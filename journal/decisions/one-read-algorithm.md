@@ -45,8 +45,8 @@ A write of one partition now awaits a fetch, and its median rose from 42 to 50 m
 
 A transaction on one partition now has two round trips among the servers: its fetch, and its round.
 
-- **Growing inbound queues.** If the delay of a server's inbound links grows by 3 s in each second, each trip multiplies a request's age by four. The followers take over
-  after 1.0 s, and the client reaches them after 2.3 s. Until then only late commits arrive: every 0.3 s with two inbound trips, but after 1.28 s with three. That exceeds P4, and is a known issue.
+- **A read of one counter with equal additions** needed no timestamp (R20). It now also waits for its fetch, and for the additions that vote meanwhile: at most 18 ms in its test, beside a link of 12 ms.
+- **Late commits no longer hid a slow takeover** behind growing inbound queues. [That is fixed](../bugs/placement/slow-takeover-behind-growing-queues.md).
 - **Tests with 1 ms of CPU for each read** exceed their bound of 10 ms at a lower load: the test of headroom runs at 77% instead of 87%.
 
 ## Tests

@@ -364,10 +364,20 @@ impl Consensus {
         // A voter that refuses because it has a primary is in that primary's epoch, so adopting the
         // epoch disturbs nobody.
         self.observe_epoch(vote.epoch, copy, context);
-        let Role::Candidate(candidate) = &mut self.role else { return };
         if vote.candidate != context.turn.member {
             return;
         }
+        // An append of a lagging primary has ended the campaign. The voter has yielded, and awaits its result.
+        if vote.is_pre_vote
+            && vote.is_granted
+            && voter != context.turn.member
+            && vote.requested_epoch == copy.get_epoch().to_next()
+            && self.get_followed_primary().is_some()
+            && self.get_live_primary(context.get_view()).is_none()
+        {
+            self.start_pre_vote(copy, context);
+        }
+        let Role::Candidate(candidate) = &mut self.role else { return };
         if !vote.is_granted {
             self.timer.record_refusal(vote.has_primary);
         }

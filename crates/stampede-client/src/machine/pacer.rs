@@ -93,6 +93,11 @@ impl Pacer {
         !self.links[index as usize].ping_times.is_empty()
     }
 
+    /// Returns when the oldest unanswered ping of the link `index` was sent.
+    pub fn get_oldest_ping_time(&self, index: u32) -> Option<Timestamp> {
+        self.links[index as usize].ping_times.front().copied()
+    }
+
     pub fn record_ping(&mut self, index: u32, now: Timestamp) {
         let link = &mut self.links[index as usize];
         if link.ping_times.is_empty() {

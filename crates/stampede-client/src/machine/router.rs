@@ -40,6 +40,9 @@ const GENERATION_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a busy client asks a primary whether its route has changed. So it learns of replaced
 /// followers before the last server that it knows is replaced too. The check shares a request's packet.
 const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// With an unanswered ping of this age, a client asks the followers too. They replace a lagging primary (R51),
+/// whose late responses keep ending each suspicion here.
+const OVERDUE_PING_AGE: Duration = Duration::from_millis(300);
 
 /// A changed route, or the need for a proxy, may mean that a server has restarted at another address. A
 /// busy client then fetches the routing table this many times, because the first server may not know yet.
@@ -227,12 +230,39 @@ impl Router {
                     self.links.send_control(link, partition, check, now);
                     self.refresh_addresses(now);
                 }
+                if self.find_overdue_primary(partition, now).is_some() {
+                    self.check_route_at_follower(partition, now);
+                }
                 return primary;
             }
             Some(Availability::Pending) => {}
             Some(Availability::Suspected) | None => return self.find_proxied(partition, now),
         }
         None
+    }
+
+    /// Returns the link to the primary of `partition`, if it has an unanswered ping of [`OVERDUE_PING_AGE`].
+    #[inline]
+    pub fn find_overdue_primary(
+        &self,
+        partition: PartitionId,
+        now: Timestamp,
+    ) -> Option<LinkIndex> {
+        let link = (*self.primaries.get(partition.to_index())?)?;
+        (now - self.links.pacer.get_oldest_ping_time(link)? >= OVERDUE_PING_AGE).then_some(link)
+    }
+
+    /// Asks a follower whether `partition` has a new primary. It answers only if so.
+    #[cold]
+    fn check_route_at_follower(&mut self, partition: PartitionId, now: Timestamp) {
+        let index = partition.to_index();
+        if self.probes[index].next_attempt_at <= now
+            && let Some(link) = self.find_follower(partition, now)
+        {
+            self.probes[index].next_attempt_at = now + MAX_PROBE_INTERVAL;
+            let check = RequestBody::CheckRoute(self.table.routes[index].version);
+            self.links.send_control(link, partition, check, now);
+        }
     }
 
     /// Returns the link to a copy of `partition` other than its primary, if one can take a request. Calls

@@ -82,7 +82,16 @@ impl<C> Executor<C> {
                 self.router.handle_generation(generation, self.now);
             }
             ResponseBody::Redirect(route) => {
+                let overdue_link = self.router.find_overdue_primary(frame.partition, self.now);
                 self.router.handle_probe_answer(frame.partition, &route, link, self.now);
+                // The replaced primary's own notice would wait behind its queue.
+                if let Some(old_link) = overdue_link
+                    && !self.router.links.is_suspected(old_link)
+                    && self.router.find_overdue_primary(frame.partition, self.now).is_none()
+                {
+                    self.lost_roles.insert((old_link, frame.partition));
+                    self.needs_resend_pass = true;
+                }
                 if is_mutated("refused-prepare-is-final")
                     && route.primary != self.router.links.get_server(link)
                     && self.requests.get_request_count() == 1

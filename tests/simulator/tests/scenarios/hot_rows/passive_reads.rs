@@ -110,9 +110,9 @@ fn assert_linearizable(calls: &[Call]) {
 #[test]
 fn reads_among_equal_additions_are_linearizable_and_delay_none() {
     for seed in [1, 1 + (14 << 32)] {
-        // A read at a fetched timestamp may wait for an addition from its `Prepare` to its `Commit`.
+        // With the sequencer, a read also awaits its fetch.
         for (options, max_read_ms) in [
-            (Options::new(seed, 3), 2 * LINK_DELAY_MS),
+            (Options::new(seed, 3), LINK_DELAY_MS + 7),
             (disable_sequencer(Options::new(seed, 3)), LINK_DELAY_MS + 6),
         ] {
             let calls = record_calls(options, 0.0);

@@ -50,28 +50,21 @@ fn measure_gap_under_load(seed: u64, growth_percents: [u32; 3], other_delay: Dur
     max_gap
 }
 
-fn assert_commits_continue_beside_growing_queues(growth_percents: [u32; 3], other_delay: Duration) {
-    let gap = measure_gap_under_load(1, growth_percents, other_delay);
-    assert!(gap <= FAILOVER_LIMIT, "commits paused for {gap:?} with {growth_percents:?}");
+fn assert_commits_continue_beside_growing_queues(other_delay: Duration) {
+    for growth_percents in [[150, 300, 200], [300, 400, 300]] {
+        let gap = measure_gap_under_load(1, growth_percents, other_delay);
+        assert!(gap <= FAILOVER_LIMIT, "commits paused for {gap:?} with {growth_percents:?}");
+    }
 }
 
 #[test]
 fn commits_continue_beside_a_server_with_slow_inbound_links() {
-    assert_commits_continue_beside_growing_queues([150, 300, 200], Duration::ZERO);
+    assert_commits_continue_beside_growing_queues(Duration::ZERO);
 }
 
 #[test]
 fn commits_continue_beside_slow_inbound_links_while_all_pongs_are_late() {
-    assert_commits_continue_beside_growing_queues([150, 300, 200], to_millis(40));
-}
-
-/// An expected failure: see docs/known-issues.md.
-#[test]
-#[should_panic(expected = "commits paused for")]
-fn commits_continue_beside_inbound_links_at_four_times_their_capacity() {
-    for other_delay in [Duration::ZERO, to_millis(40)] {
-        assert_commits_continue_beside_growing_queues([300, 400, 300], other_delay);
-    }
+    assert_commits_continue_beside_growing_queues(to_millis(40));
 }
 
 #[test]
