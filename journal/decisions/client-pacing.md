@@ -23,6 +23,8 @@ nothing: 8.0 and 8.9 us per transaction, against 7.9 and 8.7 with the former int
 
 ## Request windows
 
+[One limit per server](one-client-limit.md) has replaced them.
+
 A client limits its requests in flight, per server and in all, while the round trip of its pings exceeds 80 ms, and then keeps that
 at 40 ms. The excess waits in the client, and fails as `overloaded` only if the overload outlasts its timeout.
 

@@ -1,6 +1,6 @@
 # One scheduler for each worker
 
-Date: 2027-01-09. Area: limits, interfaces and operation. Status: current.
+Date: 2027-01-09. Area: limits, interfaces and operation. Status: superseded by [turn-budget-and-wait-limit](turn-budget-and-wait-limit.md).
 
 One controller derives the limits and the refusals from the rates of arrivals and completions. It replaced [refusal by the expected wait](shedding-by-expected-wait.md).
 

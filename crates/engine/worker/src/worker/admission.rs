@@ -2,7 +2,7 @@
 //!
 //! Two [limits] decide how much starts, in units of cost. The excess waits here, where it holds no lock and
 //! no timer, and an [`OverloadDetector`] decides when it is refused.
-//! See `journal/decisions/one-scheduler.md`.
+//! See `journal/decisions/turn-budget-and-wait-limit.md`.
 
 pub(super) mod access;
 pub(super) mod class;
