@@ -16,7 +16,7 @@ use stampede_protocol::routing::{Route, RoutingTable};
 use stampede_protocol::time::Timestamp;
 
 use super::backoff::compute_exponential_delay;
-use super::links::{Availability, LinkIndex, Links};
+use super::links::{Availability, ConnectionId, LinkIndex, Links};
 use crate::options::Settings;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(1);
@@ -28,6 +28,9 @@ const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_RESET_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// A server that answers pings has this long to send its routing table before the client asks again. Thousands of
+/// new clients queue for it, and their repeated requests would lengthen that queue.
+const TABLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The age at which the client generation is refreshed in the background.
 const GENERATION_REFRESH_AGE: Duration = Duration::from_secs(10);
 /// The age at which it dates no more ids, because their outcomes would expire early.
@@ -94,6 +97,10 @@ pub(super) struct Router {
     generation_refresh_at: Timestamp,
     generation_search: Search,
     table_search: Search,
+    /// The connection and the timeout of the unanswered request for the table.
+    table_request: Option<(ConnectionId, Timestamp)>,
+    /// Until then, a seed that connects is not asked for the table.
+    table_fresh_until: Timestamp,
     route_checked_at: Timestamp,
     remaining_address_refresh_count: u8,
     address_refresh_at: Timestamp,
@@ -150,6 +157,8 @@ impl Router {
             generation_refresh_at: Timestamp::default(),
             generation_search: Search::default(),
             table_search: Search::default(),
+            table_request: None,
+            table_fresh_until: Timestamp(0),
             route_checked_at: Timestamp::NEVER,
             remaining_address_refresh_count: 0,
             address_refresh_delay,
@@ -466,13 +475,16 @@ impl Router {
         (self.links.acquire_link(link, now) == Availability::Ready).then_some(link)
     }
 
-    /// Asks a server for its routing table, unless one was asked recently.
+    /// Asks a server for its routing table, unless one was asked recently or has yet to answer.
     #[cold]
     pub fn request_table(&mut self, now: Timestamp) {
         let Some(attempt_count) = self.table_search.check_due(now) else { return };
+        if self.is_awaiting_table(now) {
+            return;
+        }
         let mut interval = MIN_REFRESH_INTERVAL;
         if let Some(link) = self.find_any_link(now) {
-            self.links.send_control(link, PartitionId::NONE, RequestBody::GetRouting, now);
+            self.send_table_request(link, now);
             interval =
                 compute_exponential_delay(interval, MAX_REFRESH_INTERVAL, attempt_count.into());
         }
@@ -483,6 +495,30 @@ impl Router {
             }
         }
         self.table_search.record_attempt(now + interval);
+    }
+
+    fn is_awaiting_table(&self, now: Timestamp) -> bool {
+        self.table_request.is_some_and(|(connection, timeout)| {
+            now < timeout
+                && self
+                    .links
+                    .find_link(connection)
+                    .is_some_and(|link| self.links.is_responsive(link))
+        })
+    }
+
+    fn send_table_request(&mut self, link: LinkIndex, now: Timestamp) {
+        self.links.send_control(link, PartitionId::NONE, RequestBody::GetRouting, now);
+        self.table_request = Some((self.links.get_connection(link), now + TABLE_TIMEOUT));
+    }
+
+    /// Handles a server's answer to [`Self::request_table`].
+    pub fn handle_requested_table(&mut self, table: RoutingTable, now: Timestamp) {
+        self.table_request = None;
+        if self.primaries.is_empty() && table.routes.len() > 1 {
+            self.table_fresh_until = now + MAX_REFRESH_INTERVAL;
+        }
+        self.handle_table(table);
     }
 
     /// Checks that the server that answered on `link` is the expected one.
@@ -502,7 +538,9 @@ impl Router {
                 self.links.handle_connected(link, now);
                 if link < self.seed_count {
                     self.links.set_seed_server(link, identity.info.id);
-                    self.links.send_control(link, PartitionId::NONE, RequestBody::GetRouting, now);
+                    if now >= self.table_fresh_until && !self.is_awaiting_table(now) {
+                        self.send_table_request(link, now);
+                    }
                 }
                 self.generation_search = Search::default();
                 self.route_checked_at = self.route_checked_at.min(now);

@@ -7,7 +7,7 @@ use stampede_client::machine::Reply;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::{PartitionId, ServerId};
-use stampede_sim::Options;
+use stampede_sim::{Body, Node, Options, Verdict};
 
 use crate::support::*;
 
@@ -38,4 +38,21 @@ fn flood_of_metadata_requests_does_not_delay_those_of_another_client() {
         }
         simulation.audit();
     }
+}
+
+#[test]
+fn new_client_asks_distant_seeds_for_the_routing_table_once() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let (servers, client) =
+        (simulation.list_servers(), Node::Client(simulation.get_options().client_count));
+    for &server in &servers {
+        simulation.delay_link(client, server, to_millis(60));
+    }
+    let request_count = intercept(&mut simulation, Verdict::Deliver, move |message| {
+        message.source == client
+            && matches!(&message.body, Body::Request(request) if matches!(request.body, RequestBody::GetRouting))
+    });
+    let client_index = simulation.add_client(&servers);
+    simulation.execute(client_index, &create_transfer(&simulation)).unwrap();
+    assert_eq!(request_count.get(), 1);
 }

@@ -77,7 +77,7 @@ impl<C> Executor<C> {
             }
             ResponseBody::Clock(time) => self.router.links.handle_clock(link, time, self.now),
             ResponseBody::Routing(table, generation, socket_addresses) => {
-                self.router.handle_table(table);
+                self.router.handle_requested_table(table, self.now);
                 self.router.handle_socket_addresses(socket_addresses, self.now);
                 self.router.handle_generation(generation, self.now);
             }
