@@ -28,11 +28,11 @@ is given. Each row adds to the one above.
 |---|---|---|
 | The limit is what the server answers in 500 ms, and a pong within 100 ms counts as an answer | 1,322; 1,010, with 11 failovers | Half a second of queue is too much |
 | The same with 60 ms and a floor of 16 | 1,788; 1,759 | It cannot carry a round trip of 200 ms |
-| 500 ms again, a late answer cancels four others, and a pong must take under 50 ms | 1,689; 1,681 | A sixth of the bytes were repeated commit messages |
+| 500 ms again, a late answer cancels four others, and a pong must take under 50 ms | 1,689; 1,681 | The servers repeated thousands of commit messages |
 | With those repeated only after 2 s | 2,160; 2,103 | [Resends](resends.md) had to change first |
 | Twice the growth, so that a distant client reaches its rate in time | 1,604; 1,336 | A prompt pong tripled the limit of the servers whose own links were idle, and their checkouts flooded the hottest link |
 | A pong releases requests but raises nothing | 2,005; 1,464, with failovers | 16 requests for each ping are still too many |
-| No pong releases requests after a late answer | 1,905; 1,857 | But syncs of 200 ms now made a client refuse 4% of 5,000 requests a second |
+| No pong releases requests after a late answer | 1,905; 1,857 | But syncs of 200 ms now made a client refuse 7% of 5,000 requests a second |
 | A late answer counts only while some link has late pongs | 1,905; 1,857 | On 64 simulated machines some pong is always late: the clients refused 0.1% |
 | Only after 300 ms of late pongs, and no pong releases requests meanwhile | 1,823 to 1,989; 1,426 to 2,096 | In one run of five, the limit that an earlier load had left admitted two seconds of work at once |
 | **The limit stays within twice the cost in flight** | 1,847 to 1,967; 1,846 to 2,128 | |
