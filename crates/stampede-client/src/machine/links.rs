@@ -138,6 +138,8 @@ struct Link {
     /// The longest recent wait for input, which halves with each input. Pings wait for twice this
     /// time: thousands of clients that ping and probe a slow server would slow it further.
     response_time: Duration,
+    /// When the latest request that has been answered was sent, and when that answer arrived.
+    last_answer: (Timestamp, Timestamp),
     clock: ServerClock,
     failure_count: u32,
     reconnect_at: Timestamp,
@@ -463,6 +465,25 @@ impl Links {
         if self.pacer.is_delay_ping_due(now) {
             self.send_control(index, PartitionId::NONE, RequestBody::Ping, now);
         }
+    }
+
+    /// Records the answer to a request that was sent on the link `index` at `sent_at`.
+    #[inline]
+    pub fn record_answer(&mut self, index: LinkIndex, sent_at: Timestamp, now: Timestamp) {
+        let link = &mut self.links[index as usize];
+        link.last_answer = (sent_at.max(link.last_answer.0), now);
+    }
+
+    /// Returns whether the server has answered since `since`, but only requests that were sent up to `sent_at`. It is
+    /// then working through a queue.
+    pub fn is_answering_earlier_requests(
+        &self,
+        index: LinkIndex,
+        sent_at: Timestamp,
+        since: Timestamp,
+    ) -> bool {
+        let (latest_sent_at, answered_at) = self.links[index as usize].last_answer;
+        latest_sent_at <= sent_at && answered_at >= since
     }
 
     /// Records that another server has answered a request of this link, which so owes no input for it.

@@ -381,6 +381,18 @@ impl<C> Executor<C> {
     /// Resends a request whose response a follower may have lost.
     #[cold]
     pub(super) fn handle_forwarding_timeout(&mut self, slot: Slot) {
+        let (request, interval) = (&self.requests[slot], FORWARDING_TIMEOUT / 2);
+        // Resending the requests in a server's queue would double a surge.
+        if let State::Sent(link) = request.state
+            && self.now + FORWARDING_TIMEOUT + interval < request.session.cutoff
+            && self.router.links.is_answering_earlier_requests(
+                link,
+                request.sent_at + interval,
+                self.now - interval,
+            )
+        {
+            return self.requests.set_timeout(slot, self.now + interval);
+        }
         self.requests.set_timeout(slot, self.requests[slot].session.cutoff);
         self.forwarding.handle_timeout(self.now);
         if self.requests[slot].state != State::Unsent {

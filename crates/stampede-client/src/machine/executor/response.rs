@@ -51,6 +51,11 @@ impl<C> Executor<C> {
                 if request_link != link {
                     self.router.links.record_forwarded_response(request_link);
                 }
+                self.router.links.record_answer(
+                    request_link,
+                    self.requests[slot].sent_at,
+                    self.now,
+                );
                 let charge = std::mem::take(&mut self.requests[slot].charge);
                 let cause = find_release_cause(&body);
                 self.router.links.pacer.release_charge(request_link, charge, cause, self.now);

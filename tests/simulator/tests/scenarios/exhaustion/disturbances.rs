@@ -16,10 +16,18 @@ const CAPACITY: usize = 30;
 const NORMAL_RATE: usize = CAPACITY / 3;
 const SERVER: ServerId = ServerId(2);
 
-fn create_slow_cluster() -> Simulation {
+fn create_slow_options() -> Options {
     let mut options =
         Options { worker_counts: vec![1; 3], partition_count: 12, ..Options::new(1, 3) };
     options.cpu.commit_cost = Duration::from_micros(100);
+    options
+}
+
+fn create_slow_cluster() -> Simulation {
+    create_balanced_cluster(create_slow_options())
+}
+
+fn create_balanced_cluster(options: Options) -> Simulation {
     let mut simulation = create_cluster(options);
     assert!(simulation.run_until(Duration::from_secs(5), |simulation| {
         let mut servers = simulation.list_servers().into_iter();
@@ -95,6 +103,22 @@ fn surge_that_drains_within_the_timeout_fails_no_request() {
     let latencies = collect_latencies(&mut simulation, requests.concat());
     assert_eq!(latencies.refusals.len(), 0);
     assert!(latencies.get_commit_percentile(99) > to_millis(800), "the surge must cause a backlog");
+}
+
+#[test]
+fn surge_fails_no_request_while_followers_send_the_responses() {
+    let mut options = create_slow_options();
+    options.network.latency = to_millis(1);
+    let mut simulation = create_balanced_cluster(options);
+    let phases = [(NORMAL_RATE, 1000), (CAPACITY * 3 / 2, 2000), (NORMAL_RATE, 1000)];
+    let requests =
+        phases.map(|(rate, duration_ms)| start_deposits(&mut simulation, rate, duration_ms));
+    assert_eq!(collect_latencies(&mut simulation, requests.concat()).refusals.len(), 0);
+    assert_eq!(
+        simulation.count_marks("recorded outcome answered"),
+        0,
+        "the client has resent requests"
+    );
 }
 
 #[test]
