@@ -35,7 +35,7 @@ fn check_overload(load_factor: f64) {
     let [checkout_share, other_share] = report.compute_committed_shares();
     assert!(other_share < 0.95, "the load is no overload:\n{}", report.during);
     assert!(
-        checkout_share >= 0.9 * other_share,
+        checkout_share >= 0.95 * other_share,
         "{checkout_share} of the checkouts, {other_share} of the others"
     );
     assert!(report.during.commits_per_s >= 0.65 * CAPACITY, "{}", report.during);

@@ -255,7 +255,8 @@ impl RequestScheduler {
         let is_excess = match key.class {
             Class::Ordinary | Class::Hot => {
                 let is_sheddable = length * flow_count > MAX_DEQUEUED_COUNT;
-                is_sheddable && self.detector.is_excess(flow_cost * flow_count)
+                // Counting the request's own cost would refuse large ones first, and checkouts are the largest.
+                is_sheddable && self.detector.is_excess((flow_cost - cost) * flow_count)
                     || request.is_overdue(&self.detector, is_sheddable, now)
             }
             Class::Metadata(kind) => kind.is_excess(length * flow_count, environment),
