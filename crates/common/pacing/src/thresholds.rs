@@ -53,12 +53,14 @@ pub mod scheduler {
 pub mod contention {
     use super::Duration;
 
-    /// How long a partition counts as contended after it has queued a `Prepare`.
+    /// A partition becomes contended only while it has fewer than this many votes for each `Prepare` that waits.
+    pub const VOTES_PER_WAIT: u32 = 4;
+    /// It also takes this many waits in excess of that ratio.
+    pub const MIN_WAIT_COUNT: u32 = 8;
+    /// How long the partition then counts as contended.
     pub const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
-    /// The `Prepare`s that may always be outstanding.
-    pub const MIN_PREPARE_COUNT: usize = 512;
-    /// More may be outstanding while there are this many votes for each `Prepare` that waits or is wounded.
-    pub const VOTES_PER_CONFLICT: isize = 8;
+    /// The outstanding `Prepare`s of transactions with a contended participant from which further ones wait.
+    pub const MAX_PREPARE_COUNT: usize = 512;
 }
 
 /// A client's limit on the requests in flight to one server, and its backlog.

@@ -83,11 +83,10 @@ impl Engine {
     }
 
     /// Makes jobs of the timeouts that are due. The turn's messages are handled first.
-    pub fn check_timeouts(&mut self, now: Timestamp, is_saturated: bool) {
+    pub fn check_timeouts(&mut self, now: Timestamp) {
         if self.due_checks.is_empty() && self.next_tick.take_if(|tick| *tick <= now).is_some() {
             let timeouts = &self.policies.timeouts;
             self.coordinator.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
-            self.coordinator.adapt_window(is_saturated, now);
             self.participant.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
             self.policies.budget.release_jobs();
             self.locks.release_memory();

@@ -576,6 +576,7 @@ impl Coordinator {
             }
         });
         self.reads.schedule_checks(now, schedule);
+        self.attempts.window.measure_backlog(now);
         self.attempts.release_memory();
         self.release_memory();
     }
@@ -583,11 +584,6 @@ impl Coordinator {
     /// Frees the capacity that a large result has left.
     pub fn release_memory(&mut self) {
         stampede_base::shrink_buffer(&mut self.results);
-    }
-
-    /// Adapts the [window], once in each tick.
-    pub fn adapt_window(&mut self, is_saturated: bool, now: Timestamp) {
-        self.attempts.window.update_limit(is_saturated, now);
     }
 
     /// Draws the home's token, reads the decisions of earlier primaries, and sends them again.

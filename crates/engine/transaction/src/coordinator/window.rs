@@ -7,16 +7,15 @@
 //! Only its plan shows whether a request is contended, so this queue follows that of the worker's
 //! scheduler. It refuses work by the same rule, and the cost of a task is its participant count.
 //!
-//! The window has a fixed size while `Prepare`s often wait. It grows while they rarely do and the worker has
-//! CPU time to spare, because tasks that
-//! only await distant votes delay nobody.
+//! The window has a fixed size. A partition counts as contended only while many of its `Prepare`s wait, because a
+//! hot worker with distant participants has far more outstanding, and meets occasional conflicts everywhere.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stampede_base::OverloadDetector;
 use stampede_base::thresholds::contention::{
-    CONTENTION_PERIOD, MIN_PREPARE_COUNT, VOTES_PER_CONFLICT,
+    CONTENTION_PERIOD, MAX_PREPARE_COUNT, MIN_WAIT_COUNT, VOTES_PER_WAIT,
 };
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::Error;
@@ -32,17 +31,21 @@ use crate::context::{Context, Policies};
 use crate::job::{Job, JobKind};
 use crate::slots::Slot;
 
+/// The recent answers of one participant.
+#[derive(Default)]
+struct Contention {
+    /// [`VOTES_PER_WAIT`] for each `Prepare` that has waited, less 1 for each vote.
+    score: u32,
+    contended_until: Timestamp,
+}
+
 #[derive(Default)]
 pub(super) struct PrepareWindow {
     pub detector: OverloadDetector,
     /// The participants that the running [contended tasks](super::task::Task::is_contended) have sent a `Prepare`.
     pub prepare_count: usize,
-    /// The `prepare_count` from which those tasks are deferred.
-    limit: usize,
-    /// The yes votes since the limit was last adapted, less [`VOTES_PER_CONFLICT`] for each wait and wound.
-    vote_surplus: isize,
-    /// When each contended partition stops counting as such.
-    contention_deadlines: FxHashMap<PartitionId, Timestamp>,
+    /// Holds only the partitions that have recently queued a `Prepare`.
+    contentions: FxHashMap<PartitionId, Contention>,
     pub deferred_jobs: DeferredQueue,
 }
 
@@ -51,33 +54,41 @@ impl PrepareWindow {
     #[inline]
     pub fn record_message(&mut self, partition: PartitionId, body: &CommitBody, now: Timestamp) {
         match body {
-            CommitBody::Prepared { .. } => self.vote_surplus += 1,
-            CommitBody::Wound(_) => self.vote_surplus -= VOTES_PER_CONFLICT,
+            CommitBody::Prepared { .. } => {
+                if let Some(contention) = self.contentions.get_mut(&partition) {
+                    contention.score = contention.score.saturating_sub(1);
+                    if contention.score == 0 && contention.contended_until <= now {
+                        self.contentions.remove(&partition);
+                    }
+                }
+            }
             CommitBody::Queued { is_stalled: false } => {
-                self.vote_surplus -= VOTES_PER_CONFLICT;
-                self.contention_deadlines.insert(partition, now + CONTENTION_PERIOD);
+                let min_score = MIN_WAIT_COUNT * VOTES_PER_WAIT;
+                let contention = self.contentions.entry(partition).or_default();
+                contention.score = (contention.score + VOTES_PER_WAIT).min(2 * min_score);
+                if contention.score >= min_score {
+                    contention.contended_until = now + CONTENTION_PERIOD;
+                }
             }
             _ => {}
         }
     }
 
-    /// Adapts the limit, once in each tick.
-    pub fn update_limit(&mut self, is_saturated: bool, now: Timestamp) {
+    /// Updates the detector, once in each tick.
+    pub fn measure_backlog(&mut self, now: Timestamp) {
         let queue_delay = now - self.deferred_jobs.get_oldest_arrival().unwrap_or(now);
         self.detector.update_state(self.prepare_count, queue_delay, true, now);
-        self.limit = match std::mem::take(&mut self.vote_surplus) {
-            _ if is_saturated => 0,
-            ..0 => self.limit / 2,
-            0 => self.limit,
-            1.. => self.prepare_count * 5 / 4,
-        };
     }
 
     /// Returns whether one of the participants of `votes` is a contended partition.
     #[inline]
     pub fn has_contended_participant(&self, votes: &Votes, now: Timestamp) -> bool {
         let mut partitions = votes.get_voters().iter().map(|voter| voter.share.partition);
-        partitions.any(|partition| self.contention_deadlines.get(&partition) > Some(&now))
+        partitions.any(|partition| {
+            self.contentions
+                .get(&partition)
+                .is_some_and(|contention| contention.contended_until > now)
+        })
     }
 
     /// Returns whether the new task in `slot` has been deferred. An error is a refusal.
@@ -121,6 +132,6 @@ impl PrepareWindow {
 
     #[inline]
     fn is_full(&self) -> bool {
-        self.prepare_count >= self.limit.max(MIN_PREPARE_COUNT)
+        self.prepare_count >= MAX_PREPARE_COUNT
     }
 }

@@ -191,8 +191,7 @@ impl Worker {
         }
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
         self.discard_unused_clock_agreement();
-        let turn = &self.environment.turn;
-        self.engine.check_timeouts(turn.start_time, turn.load.is_busy());
+        self.engine.check_timeouts(self.environment.turn.start_time);
         let shutdown_deadline = self.advance_shutdown();
         let Environment { turn, view, outbox, .. } = &mut self.environment;
         view.limits.expire_notices(turn.now);
