@@ -65,7 +65,7 @@ many had taken effect as the row now shows, and equal adds are interchangeable.
 Conflicting transactions wait on the server, oldest first, and keep their age across retries. A waiter holds
 back younger transactions that would lock its rows, so neither a reader among adders nor a transaction of
 hundreds of rows starves. Within each period, writers go before readers, so that the adds share the row and then
-the reads do. The period is a power of two from 4 to 512 ms: about twice the time for which an intent currently lasts.
+the reads do. The period is 4 ms.
 Above 32 ms, it is limited to about eight times the latency of a vote.
 
 When an older transaction waits for a younger one that is itself waiting, the younger one gives up the contested

@@ -14,7 +14,7 @@ use stampede_protocol::transaction::DeclineReason;
 use stampede_replication::PrimaryHandle;
 
 use crate::caller::Caller;
-use crate::concurrency::{ClientClock, LockManager, PeriodEstimator};
+use crate::concurrency::{ClientClock, LockManager};
 use crate::coverage_marks::Mark;
 use crate::fetching::FetchJobs;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
@@ -33,7 +33,6 @@ pub(crate) struct Policies {
     pub budget: WorkBudget,
     pub scheduler_budget: SchedulerBudget,
     pub client_clock: ClientClock,
-    pub period: PeriodEstimator,
     pub timeouts: TimeoutEstimator,
     pub lease_extension: LeaseExtension,
     pub lease_expiries: LeaseExpiries,

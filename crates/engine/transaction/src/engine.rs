@@ -289,7 +289,7 @@ impl Engine {
     ) -> Result<(), Error> {
         let partition_count = messenger.view.cluster.map_or(1, |cluster| cluster.partition_count);
         let home = messenger.locate_primary(prepare.home, prepare.attempt);
-        let prepare = validate_prepare(prepare, partition, partition_count, &self.policies.period)?;
+        let prepare = validate_prepare(prepare, partition, partition_count)?;
         messenger.relay_prepare(partition, home, prepare);
         Ok(())
     }

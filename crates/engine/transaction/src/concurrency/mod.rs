@@ -30,7 +30,7 @@ pub(crate) use self::client_clock::ClientClock;
 use self::holders::Holders;
 pub(crate) use self::holders::{HeldLocks, Holder};
 use self::lock_table::LockTable;
-pub(crate) use self::rank::{PeriodEstimator, Rank, compute_holder_order};
+pub(crate) use self::rank::{Rank, compute_deferred_order, compute_holder_order, compute_order};
 pub(crate) use self::requester::{Requester, Verdict};
 use self::wait_queue::WaiterClass;
 pub(crate) use self::wait_queue::WaiterId;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use stampede_protocol::time::Timestamp;
 
+use crate::concurrency::compute_deferred_order;
 use crate::context::Policies;
 use crate::job::Job;
 use crate::slots::Slot;
@@ -49,10 +50,7 @@ impl DeferredQueue {
         let candidates = self.jobs.iter_mut().zip([false, true]).filter_map(|(jobs, can_write)| {
             let entry = jobs.first_entry()?;
             let priority = clock.get_present(entry.key().0);
-            Some((
-                policies.period.compute_deferred_order(priority, can_write, clock.get_present(now)),
-                entry,
-            ))
+            Some((compute_deferred_order(priority, can_write, clock.get_present(now)), entry))
         });
         Some(candidates.min_by_key(|&(order, _)| order)?.1.remove())
     }

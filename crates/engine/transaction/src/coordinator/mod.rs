@@ -57,7 +57,7 @@ use self::tokens::TokenTable;
 use self::votes::Votes;
 use crate::admission::{check_congestion, check_queue, check_reserves, create_overload_error};
 use crate::caller::Caller;
-use crate::concurrency::{LockManager, Requester, Verdict};
+use crate::concurrency::{LockManager, Requester, Verdict, compute_deferred_order};
 use crate::context::{Context, Policies};
 use crate::coverage_marks::Mark;
 use crate::evaluation::{Evaluation, evaluate_operations};
@@ -794,10 +794,10 @@ impl Coordinator {
         can_write: bool,
     ) {
         if let Some(arrival_time) = self.attempts.window.deferred_jobs.get_oldest_arrival() {
-            let Policies { client_clock, period, .. } = &*context.policies;
+            let client_clock = &context.policies.client_clock;
             *priority = client_clock.get_present(arrival_time).min(*priority);
             let present = client_clock.get_present(context.now);
-            votes.order = period.compute_deferred_order(*priority, can_write, present);
+            votes.order = compute_deferred_order(*priority, can_write, present);
         }
     }
 
@@ -832,7 +832,7 @@ impl Coordinator {
             operations,
             context.now,
         );
-        let order = phase.compute_order(context, priority, reservation, runs.has_writes());
+        let order = phase.compute_order(priority, reservation, runs.has_writes());
         let mut votes = Votes::new(context.service.issue_attempt_id(), order, reservation);
         votes.transaction_id = execute.id.filter(|_| context.service.feeds.is_some());
         let (home, partition_count) = (context.service.partition, context.get_partition_count());

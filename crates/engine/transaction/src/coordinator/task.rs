@@ -25,7 +25,9 @@ use super::voter::Vote;
 use super::votes::Votes;
 use crate::admission::create_overload_error;
 use crate::caller::Caller;
-use crate::concurrency::{Rank, Requester, WaiterId, compute_holder_order};
+use crate::concurrency::{
+    Rank, Requester, WaiterId, compute_deferred_order, compute_holder_order, compute_order,
+};
 use crate::context::Context;
 use crate::coverage_marks::Mark;
 use crate::evaluation::{Evaluation, evaluate_operations};
@@ -71,7 +73,6 @@ impl Phase {
     #[inline]
     pub fn compute_order(
         self,
-        context: &Context,
         priority: Priority,
         reservation: Option<u64>,
         can_write: bool,
@@ -79,7 +80,7 @@ impl Phase {
         if reservation.is_some() && !self.is_reserving() {
             return compute_holder_order(priority, can_write);
         }
-        context.policies.period.compute_order(priority, can_write || self.is_reserving())
+        compute_order(priority, can_write || self.is_reserving())
     }
 }
 
@@ -189,11 +190,8 @@ impl Task {
         let clock = &context.policies.client_clock;
         self.priority = clock.get_present(self.start_time);
         let present = clock.get_present(context.now);
-        self.votes.order = context.policies.period.compute_deferred_order(
-            self.priority,
-            self.identity.id.is_some(),
-            present,
-        );
+        self.votes.order =
+            compute_deferred_order(self.priority, self.identity.id.is_some(), present);
         self.phase = Phase::Testing;
         self.start_attempt(context, results)
     }
@@ -477,8 +475,7 @@ impl Task {
         {
             let Identity { id, reservation, .. } = self.identity;
             self.priority = priority;
-            self.votes.order =
-                self.phase.compute_order(context, priority, reservation, id.is_some());
+            self.votes.order = self.phase.compute_order(priority, reservation, id.is_some());
             // An attempt has one rank in all queues.
             if !self.votes.get_voters().is_empty() {
                 return self.restart_attempt(context, results);
@@ -545,14 +542,10 @@ impl Task {
         intent_index: LogIndex,
         vote_results: &[u8],
     ) {
-        let was_queued = self.votes.get_voters()[index].vote == Vote::Queued;
         let voter = self.votes.record_prepared(index, intent_index, vote_results);
         voter.server = sender.server;
         let latency_us = context.now.count_us_since(voter.last_contact);
         context.policies.timeouts.record_vote_latency(latency_us);
-        if !was_queued {
-            context.policies.period.record_vote_latency(latency_us);
-        }
     }
 
     /// Takes the next step once no vote is outstanding.
@@ -690,7 +683,7 @@ impl Task {
         self.run_phase(context, results)
     }
 
-    /// Each partition of a direct read computes the read's order from its own period, so wound-wait
+    /// A participant of version 0.3.0 computes a direct read's order from a period of its own, so wound-wait
     /// could miss a deadlock. Such an attempt therefore never waits.
     fn restart_direct_read(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
         context.decline_direct_attempts(self.callers[0], DeclineReason::Contention);

@@ -6,7 +6,7 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::validate_operations_with;
 use stampede_protocol::transaction::DirectPrepare;
 
-use crate::concurrency::PeriodEstimator;
+use crate::concurrency::compute_order;
 
 /// For larger results the participant asks the home, which bounds those of all participants together.
 const MAX_RESULT_BYTES: u32 = 16 << 10;
@@ -17,7 +17,6 @@ pub(crate) fn validate_prepare<'a>(
     request: &DirectPrepare<'a>,
     partition: PartitionId,
     partition_count: u16,
-    period: &PeriodEstimator,
 ) -> Result<Prepare<'a>, Error> {
     let DirectPrepare { home, attempt, id, priority, operations } = *request;
     if operations.len() > DirectPrepare::MAX_OPERATION_BYTES {
@@ -41,7 +40,7 @@ pub(crate) fn validate_prepare<'a>(
         "it needs a transaction id of its home"
     } else {
         return Ok(Prepare {
-            order: period.compute_order(priority, id.is_some()),
+            order: compute_order(priority, id.is_some()),
             reservation: None,
             revoked_index: 0,
             transaction_id: id,

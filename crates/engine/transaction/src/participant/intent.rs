@@ -114,7 +114,6 @@ impl InstalledIntent {
     #[inline]
     pub fn commit_writes(&mut self, context: &mut Context, stamp: CommitStamp, bindings: &[u8]) {
         let lifetime_us = self.timer.get_age_us(context.now);
-        context.policies.period.record_lifetime(lifetime_us);
         context.policies.timeouts.record_intent_lifetime(lifetime_us);
         context.policies.budget.charge_work(self.work_bytes as usize);
         if self.has_operations {

@@ -110,12 +110,11 @@ impl Participant {
             (context.service.partition, context.get_partition_count());
         let home = context.messenger.locate_primary(request.home, request.attempt);
         let mut prepare =
-            validate_prepare(request, partition, partition_count, &context.policies.period)
-                .inspect_err(|error| {
-                    if home.attempt.is_direct() {
-                        context.send_message(home, ImmediateMessage::Refused(error.clone()));
-                    }
-                })?;
+            validate_prepare(request, partition, partition_count).inspect_err(|error| {
+                if home.attempt.is_direct() {
+                    context.send_message(home, ImmediateMessage::Refused(error.clone()));
+                }
+            })?;
         prepare.transaction_id.take_if(|_| context.service.feeds.is_none());
         if self.is_overloaded(context) {
             context.decline_direct_attempts(caller, DeclineReason::Overload);
