@@ -66,7 +66,6 @@ Conflicting transactions wait on the server, oldest first, and keep their age ac
 back younger transactions that would lock its rows, so neither a reader among adders nor a transaction of
 hundreds of rows starves. Within each period, writers go before readers, so that the adds share the row and then
 the reads do. The period is 4 ms.
-Above 32 ms, it is limited to about eight times the latency of a vote.
 
 When an older transaction waits for a younger one that is itself waiting, the younger one gives up the contested
 intent and queues for it again. It keeps its other intents, and its positions in the queues of its home. That ends every deadlock, and the client sees nothing of it.
@@ -204,11 +203,11 @@ only lets an undated key run again as a new transaction, a minute later if it ha
 
 The load is that of one queue. A client's own queue can hold a part of the excess, which delays the refusals of both. While those continue, requests wait for about 100 ms in each. Set a shorter timeout to be refused sooner.
 
-A worker limits its transactions in flight to what it completes in tens of milliseconds, or in up to an eighth of their timeout while it waits for disks or peers. It also bounds each turn, so it keeps answering pings.
+[Load control](../../docs/load-control.md) has a worker's limits.
 Further requests wait in a queue per connection, and the queues take turns. Requests to a partition that dominates the load queue apart from the rest. So a quiet connection, or a cold partition,
 keeps its latency while a busy one is throttled. Pings, messages between servers and the commit of a transaction with a reservation never queue.
 
-Transactions that need a contended partition wait at their home, without locks, while the running ones cause more messages by waiting than by voting, or saturate the worker. So goodput stays level.
+Transactions that need a contended partition wait at their home, without locks, while the contention window is full. So goodput stays level.
 They are refused by the same rule. Their age counts from their arrival, and their period grows with their wait.
 
 Results and examined rows of 16 KiB or more are paced: a worker handles 4 MiB of them for one connection in 4 ms, and starts none of

@@ -135,3 +135,27 @@ fn slow_votes_do_not_starve_transactions_on_a_contended_partition() {
     tickets.retain(|&ticket| !simulation.has_reply(ticket));
     assert!(tickets.is_empty(), "{} transactions still wait", tickets.len());
 }
+
+#[test]
+fn occasional_conflicts_at_a_distant_participant_defer_no_transaction() {
+    let options = Options { worker_counts: vec![1; 3], partition_count: 3, ..Options::new(1, 3) };
+    let mut simulation = create_cluster(options);
+    let deposit = create_deposit(&simulation, &[HOME, HOME, PARTICIPANT]);
+    simulation.execute(0, &deposit).unwrap();
+    let [home, server] = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+    simulation.delay_link(server, home, 60 * MILLISECOND);
+    for step in 0..600 {
+        (0..16).for_each(|_| _ = simulation.start_transaction(0, &deposit));
+        if step % 10 == 0 {
+            let mut conflicting = deposit.clone();
+            let sort_key = format!("{step}");
+            conflicting.put(("carts", &simulation.find_key(PARTICIPANT), &sort_key), &Row::new());
+            (0..2).for_each(|_| _ = simulation.start_transaction(0, &conflicting));
+        }
+        simulation.run_for(MILLISECOND);
+    }
+    let metrics = simulation.iterate_workers(server).map(|worker| worker.get_metrics());
+    let wait_count: u64 = metrics.map(|metrics| metrics.transactions.wait_count).sum();
+    assert!(wait_count >= 30, "only {wait_count} `Prepare`s have waited");
+    assert_eq!(simulation.count_marks("task deferred"), 0);
+}
