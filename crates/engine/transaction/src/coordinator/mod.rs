@@ -855,7 +855,7 @@ impl Coordinator {
         let is_contended = reservation.is_none()
             && !is_stalled
             && self.attempts.window.has_contended_participant(&votes, context.now);
-        if self.attempts.window.try_defer(context, slot, execute, &votes, is_contended)? {
+        if is_contended && self.attempts.window.try_defer(context, slot, execute, &votes)? {
             context.record_mark(Mark::TaskDeferred);
             phase = Phase::Deferred;
         } else if reservation.is_none() && !votes.get_voters().is_empty() {

@@ -91,23 +91,18 @@ impl PrepareWindow {
         })
     }
 
-    /// Returns whether the new task in `slot` has been deferred. An error is a refusal.
-    ///
-    /// A task that is not contended never is, but it counts in the rates. So a slow server that makes the usual tasks
-    /// contended is not taken for a rise of the load.
-    #[inline]
+    /// Returns whether the new contended task in `slot` has been deferred. An error is a refusal.
     pub fn try_defer(
         &mut self,
         context: &mut Context,
         slot: Slot,
         execute: &Execute,
         votes: &Votes,
-        is_contended: bool,
     ) -> Result<bool, Error> {
         let (cost, job_count) = (votes.get_voters().len(), self.deferred_jobs.get_job_count());
         self.detector.count_arrival(cost);
         self.detector.record_timeout(Duration::from_millis(execute.timeout_ms.into()));
-        if !is_contended || job_count == 0 && !self.is_full() {
+        if job_count == 0 && !self.is_full() {
             self.detector.count_start(cost);
             Ok(false)
         } else if self.detector.is_excess(job_count * cost) {
