@@ -381,6 +381,7 @@ impl<C> Executor<C> {
     /// Resends a request whose response a follower may have lost.
     #[cold]
     pub(super) fn handle_forwarding_timeout(&mut self, slot: Slot) {
+        self.forwarding.handle_timeout(self.now);
         let (request, interval) = (&self.requests[slot], FORWARDING_TIMEOUT / 2);
         // Resending the requests in a server's queue would double a surge.
         if let State::Sent(link) = request.state
@@ -394,7 +395,6 @@ impl<C> Executor<C> {
             return self.requests.set_timeout(slot, self.now + interval);
         }
         self.requests.set_timeout(slot, self.requests[slot].session.cutoff);
-        self.forwarding.handle_timeout(self.now);
         if self.requests[slot].state != State::Unsent {
             self.resend_request(slot);
         }
