@@ -44,6 +44,13 @@ timeouts without it, and under 1% with it.
 and the backlog outlived the overload by as long. With it, the median is 100 ms. The former rule refused within half a second, so the first two seconds of an overloaded
 network are now slower.
 
+**A slow recovery** after the limit has fallen to its floor. Once the queue had drained, the limit doubled in each round trip again, and the second burst silenced a server's interface
+for 200 ms. At ten times the network's capacity that caused an election in 5 of 32 seeds, all after the first 1.4 s. With half of the growth for some seconds it was 2 of 48, and with a quarter none of 48.
+Halving on a late pong changed nothing (5 and 6 of 32). A late threshold of 250 ms also gave none, but a slow machine's ordinary answers exceed it.
+
+**Resends.** While followers may send responses, the client resent every request after 250 ms. A surge that queued for that long then looked like twice its load, and was refused.
+It now waits while the server still answers earlier requests.
+
 ## Wrong guesses
 
 - **A late answer is one after a sixth, a third or half of the timeout.** With timeouts of 500 ms and round trips of 40 ms, a server's own queue then made every answer late. The
@@ -55,5 +62,5 @@ network are now slower.
 
 ## What remains
 
-If over a fifth of a server's answers take more than 500 ms while pongs on any link take more than 50 ms, its limit falls to 16, whatever the cause. A client that is that far from its cluster
-gets about 32 requests a second from such a server.
+If over a fifth of a server's answers take more than 500 ms while the pongs of any link are late, its limit falls to 16, whatever the cause. A path that becomes over 50 ms
+longer counts as congested until its connection is replaced.

@@ -82,10 +82,14 @@ pub mod client {
     pub const MAX_RESPONSE_TIME: Duration = Duration::from_millis(500);
     /// A late answer lowers the limit by this multiple. So it falls to its floor once a fifth of the answers are late.
     pub const LATE_ANSWER_WEIGHT: u32 = 8;
+    /// For this long after late answers have lowered the limit to its floor, [`RECOVERY_DIVISOR`] applies.
+    pub const RECOVERY_PERIOD: Duration = Duration::from_secs(4);
+    /// Divides [`ANSWER_WEIGHT`], so that the limit stays below what the server answers in 125 ms.
+    pub const RECOVERY_DIVISOR: f32 = 4.0;
     /// The refusals within this time halve the limit once.
     pub const MIN_HALVING_INTERVAL: Duration = Duration::from_millis(100);
-    /// The longest round trip of a pong that shows that the network holds no queue.
-    pub const MAX_PROMPT_ROUND_TRIP: Duration = Duration::from_millis(50);
+    /// A pong is prompt if its round trip exceeds the shortest one of its connection by at most this.
+    pub const MAX_PROMPT_DELAY: Duration = Duration::from_millis(50);
     /// The network counts as congested once all pongs of one link have been later than that for this long.
     pub const MIN_CONGESTION_TIME: Duration = Duration::from_millis(300);
     /// How long it then counts as congested.

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | An answer | Rises by [`ANSWER_WEIGHT`] times the cost of the request, up to [`MAX_HEADROOM_FACTOR`] times what is in flight |
 //! | A late or missing answer while the network is congested | Falls by [`LATE_ANSWER_WEIGHT`] times that cost |
+//! | Those answers have lowered it to [`MIN_LIMIT`] | For [`RECOVERY_PERIOD`], it rises more slowly |
 //! | A refusal as `overloaded` | Halves, at most once in [`MIN_HALVING_INTERVAL`] |
 //! | Time passes | Decays toward [`MIN_LIMIT`], so it stays below what the server answers in half a second |
 //!
@@ -24,8 +25,8 @@ use std::time::Duration;
 
 use stampede_pacing::thresholds::client::{
     ANSWER_WEIGHT, BACKLOG_TURN_INTERVAL, BYTES_PER_COST, LATE_ANSWER_WEIGHT, LIMIT_DECAY_TIME,
-    MAX_HEADROOM_FACTOR, MAX_PROMPT_ROUND_TRIP, MAX_RESPONSE_TIME, MIN_CONGESTION_TIME,
-    MIN_HALVING_INTERVAL, MIN_LIMIT,
+    MAX_HEADROOM_FACTOR, MAX_PROMPT_DELAY, MAX_RESPONSE_TIME, MIN_CONGESTION_TIME,
+    MIN_HALVING_INTERVAL, MIN_LIMIT, RECOVERY_DIVISOR, RECOVERY_PERIOD,
 };
 use stampede_protocol::time::Timestamp;
 
@@ -80,6 +81,8 @@ pub(super) struct RequestLimit {
     released_cost: u32,
     decayed_at: Duration,
     next_halving_time: Duration,
+    /// Late answers have taken all credit. Until this time it rises slowly, or it would soon flood the network again.
+    recovery_end: Duration,
     /// The cost of the requests that have neither an answer nor a later prompt pong.
     in_flight_cost: u32,
     /// The part of `in_flight_cost` that was sent after the last ping.
@@ -90,6 +93,8 @@ pub(super) struct RequestLimit {
     /// Requests with a lower [`Charge::ping_number`] are no longer in `in_flight_cost`.
     first_unconfirmed_number: u32,
     ping_sent_at: Option<Duration>,
+    /// The shortest round trip of a ping on this connection.
+    min_round_trip: Option<Duration>,
     /// The sum of the round trips since the last prompt pong.
     late_pong_time: Duration,
 }
@@ -139,10 +144,14 @@ impl RequestLimit {
         }
         if is_congested && running_time >= sent_at + MAX_RESPONSE_TIME {
             self.credit = (self.credit - (LATE_ANSWER_WEIGHT * cost) as f32).max(0.0);
+            if self.credit == 0.0 {
+                self.recovery_end = running_time + RECOVERY_PERIOD;
+            }
         } else if cause == ReleaseCause::Answered
             && (self.credit as u32) < MAX_HEADROOM_FACTOR * self.cost_at_last_send
         {
-            self.credit += (ANSWER_WEIGHT * cost) as f32;
+            let divisor = if running_time < self.recovery_end { RECOVERY_DIVISOR } else { 1.0 };
+            self.credit += (ANSWER_WEIGHT * cost) as f32 / divisor;
         }
     }
 
@@ -153,16 +162,19 @@ impl RequestLimit {
         self.cost_after_ping = 0;
     }
 
-    /// Forgets the ping, whose connection has closed.
+    /// Forgets the pings of a connection that has closed.
     pub fn clear_ping(&mut self) {
-        self.ping_sent_at = None;
+        (self.ping_sent_at, self.min_round_trip) = (None, None);
     }
 
     /// Returns whether the link's pongs have been late for so long that the network holds a standing queue.
     pub fn record_pong(&mut self, is_congested: bool, running_time: Duration) -> bool {
         let Some(sent_at) = self.ping_sent_at.take() else { return false };
         let round_trip = running_time - sent_at;
-        let is_late = round_trip > MAX_PROMPT_ROUND_TRIP;
+        let min_round_trip =
+            self.min_round_trip.map_or(round_trip, |minimum| minimum.min(round_trip));
+        self.min_round_trip = Some(min_round_trip);
+        let is_late = round_trip > min_round_trip + MAX_PROMPT_DELAY;
         self.late_pong_time =
             if is_late { self.late_pong_time + round_trip } else { Duration::ZERO };
         if !is_late && !is_congested {
@@ -263,14 +275,16 @@ mod tests {
     #[test]
     fn only_a_prompt_pong_releases_the_requests_before_its_ping() {
         let mut limit = RequestLimit::default();
+        limit.record_ping(Duration::ZERO);
+        limit.record_pong(false, Duration::ZERO);
         let charge = limit.charge_request(MIN_LIMIT as usize * BYTES_PER_COST, Duration::ZERO);
         limit.record_ping(Duration::ZERO);
-        limit.record_pong(false, 2 * MAX_PROMPT_ROUND_TRIP);
-        assert!(!limit.has_capacity(2 * MAX_PROMPT_ROUND_TRIP));
+        limit.record_pong(false, 2 * MAX_PROMPT_DELAY);
+        assert!(!limit.has_capacity(2 * MAX_PROMPT_DELAY));
 
-        limit.record_ping(2 * MAX_PROMPT_ROUND_TRIP);
-        let later_charge = limit.charge_request(0, 2 * MAX_PROMPT_ROUND_TRIP);
-        limit.record_pong(false, 3 * MAX_PROMPT_ROUND_TRIP);
+        limit.record_ping(2 * MAX_PROMPT_DELAY);
+        let later_charge = limit.charge_request(0, 2 * MAX_PROMPT_DELAY);
+        limit.record_pong(false, 3 * MAX_PROMPT_DELAY);
         assert_eq!(limit.in_flight_cost, 1);
         [charge, later_charge].into_iter().for_each(|charge| {
             limit.release_charge(charge, ReleaseCause::Withdrawn, true, MAX_RESPONSE_TIME)
