@@ -67,3 +67,10 @@ The causes agree too. In the sale, reads wait 525 ms for a cut (590 on the machi
 | Only the bytes of transactions cost a multiple | 0 to 1.3%; without cuts, a checkout took 30 ms instead of 69 | The network was too fast |
 | A hop of 2.1 ms, and 38 us for a packet | 7 to 13%; with `snapshot` reads 0.1% | With an eighth, no server reached its limit of 4,096 tasks |
 | A quarter of the transactions | The table above | It costs only a fifth more time, because turns and packets dominate |
+
+## In the tests
+
+The scenario `scale_profile` runs 64 servers of one worker at 60,000 tx/s, in under 20 s. Version 0.3.0 fails no request there, but its read p99 of 860 to 950 ms
+misses the bound of 405. With [the sequencer](../decisions/one-read-algorithm.md) it passes.
+
+One random seed in 41 has 9 to 64 servers, and in half of those the machines stall. Before the sequencer, 299 such seeds passed and none failed.
