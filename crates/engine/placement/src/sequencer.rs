@@ -55,6 +55,14 @@ pub(crate) fn plan_step(
     None
 }
 
+/// Returns whether server `id` is a member. Before its first step, a new planner assumes that of every server.
+pub(crate) fn may_be_member(cluster: &Cluster, id: ServerId) -> bool {
+    let configuration = &cluster.sequencer.configuration;
+    configuration.has_server(id)
+        || (configuration.members.is_empty()
+            && cluster.record.cluster_version >= ClusterVersion::FOURTH)
+}
+
 /// Returns the members, unless the cluster has no sequencer.
 pub(crate) fn take_snapshot(cluster: &Cluster) -> Option<SequencerSnapshot> {
     let is_active = |id| {

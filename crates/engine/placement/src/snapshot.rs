@@ -6,6 +6,7 @@ use stampede_protocol::admin::snapshot::{
     AWAITED_RESTORE_MOVE_ID, BLOCKED_REPAIR_MOVE_ID, ClusterSnapshot, PartitionSnapshot,
     ServerSnapshot, find_passive_role,
 };
+use stampede_protocol::admin::status::ServerState;
 use stampede_protocol::control::PartitionReport;
 use stampede_protocol::id::ServerId;
 
@@ -31,8 +32,13 @@ pub(crate) fn take_snapshot(
         ..ClusterSnapshot::default()
     };
     for server in cluster.servers.values().filter(|server| server.mode != ServerMode::Absent) {
-        let (info, state) =
-            (server.info.clone(), server.get_state(cluster.now, &snapshot.migrations));
+        let info = server.info.clone();
+        let state = match server.get_state(cluster.now, &snapshot.migrations) {
+            ServerState::Drained if crate::sequencer::may_be_member(cluster, info.id) => {
+                ServerState::Draining
+            }
+            state => state,
+        };
         let mut workers = Vec::new();
         if !server.is_down(cluster.now) {
             workers.clone_from(&server.workers);

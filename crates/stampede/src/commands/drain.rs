@@ -103,8 +103,12 @@ async fn wait_until_drained(
             ServerState::Down | ServerState::Draining => {}
         }
         if Instant::now() >= deadline {
+            let remainder = match copy_count {
+                0 => "is still a member of the sequencer".to_owned(),
+                _ => format!("still holds {copy_count} copies"),
+            };
             bail!(
-                "server {id} still holds {copy_count} copies after {timeout:?}; the drain continues, \
+                "server {id} {remainder} after {timeout:?}; the drain continues, \
                  and `stampede status` shows whether it is blocked"
             );
         }

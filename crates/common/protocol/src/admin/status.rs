@@ -177,9 +177,9 @@ pub enum ServerState {
     Up,
     /// It does not report, or its connection was reset.
     Down,
-    /// Its copies are moving to other servers.
+    /// Its copies, or its membership of the sequencer, are moving to other servers.
     Draining,
-    /// It holds no copy and takes none, so it can be stopped.
+    /// It holds no copy, takes none and is no member of the sequencer, so it can be stopped.
     Drained,
 }
 

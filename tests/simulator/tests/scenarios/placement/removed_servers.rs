@@ -85,3 +85,29 @@ fn empty_server_with_the_id_of_a_removed_one_takes_copies() {
     simulation.start_server(REMOVED);
     wait_for_copies(simulation);
 }
+
+#[test]
+fn drained_servers_are_no_members_of_the_sequencer() {
+    let mut simulation = create_cluster(9, 1, 3);
+    let members = simulation.get_sequencer_configuration().members[2..].to_vec();
+    for &member in &members {
+        simulation.call_planner(PlannerRequest::SetDraining(member, true)).unwrap();
+    }
+    for &member in &members {
+        let deadline = simulation.get_time() + Duration::from_secs(10);
+        while !is_drained(&mut simulation, member) {
+            assert!(simulation.get_time() < deadline, "server {member} is not drained");
+            simulation.run_for(Duration::from_millis(1));
+        }
+        assert!(!simulation.get_sequencer_configuration().has_server(member), "server {member}");
+        simulation.kill_server(member);
+    }
+    simulation
+        .wait_until("the sequencer is healthy", |simulation| simulation.is_sequencer_healthy());
+    simulation.audit();
+}
+
+fn is_drained(simulation: &mut Simulation, id: ServerId) -> bool {
+    let servers = simulation.fetch_cluster_status().servers;
+    servers.iter().any(|server| (server.id, server.state) == (id, ServerState::Drained))
+}
