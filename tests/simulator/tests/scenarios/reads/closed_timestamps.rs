@@ -13,6 +13,7 @@ use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
+use stampede_sim::operator::Recovery;
 use stampede_sim::{
     Body, DiskCondition, DiskDamage, Message, Node, Options, Simulation, Ticket, Verdict,
 };
@@ -227,5 +228,23 @@ fn restart_of_all_servers_does_not_move_commit_times_ahead() {
         assert!(commit_us <= end_us, "seed={seed}: the commit is {} us ahead", commit_us - end_us);
         // The ceiling is 500 ms ahead. An election that starts before it is ignored, and must time out.
         assert!(end_us - start_us < 520_000, "seed={seed}: it took {} us", end_us - start_us);
+    }
+}
+
+#[test]
+fn forced_election_after_a_quick_restart_awaits_the_ceilings() {
+    let mut simulation = create_lopsided_cluster(create_options(9));
+    simulation.run_for(to_millis(20));
+    SERVERS.into_iter().for_each(|server| simulation.kill_server(server));
+    simulation.damage_disk(SERVERS[2], DiskDamage::Erase);
+    SERVERS.into_iter().for_each(|server| simulation.start_server(server));
+    simulation.run_for(to_millis(100));
+    let recovery = Recovery::plan(&simulation, HOME, &SERVERS).unwrap();
+    let deadline = simulation.get_time() + to_millis(3000);
+    while !recovery.is_complete(&simulation) {
+        assert!(simulation.get_time() < deadline, "the recovery has not completed");
+        recovery.start_request(&mut simulation);
+        simulation.run_for(to_millis(20));
+        simulation.assert_commit_clock_lead(Duration::ZERO);
     }
 }
