@@ -4,7 +4,7 @@ Date: 2027-01-10. Area: CPU and network. Status: current.
 
 `production-sale` on 64 machines: a checkout takes 10 to 14 times its limit, nearly all of it waiting.
 
-**Question.** What limits `production-sale` at the brief's test size: 64 servers, 4,096 partitions, 50 GB and 400,000 tx/s?
+**Question.** What limits `production-sale` at this size: 64 servers, 4,096 partitions, 50 GB and 400,000 tx/s?
 
 **Answer.** Waiting, not work. The servers use a fifth of their cores, and a checkout takes 10 to 14 times its limit. Most of that time passes between machines, and
 the requests that fail are mostly those of the three generators whose machines lost most CPU time.
@@ -12,7 +12,7 @@ the requests that fail are mostly those of the three generators whose machines l
 ## Method
 
 The build is the release build of 2b73da5a, with default settings and TLS. The 64 servers have 4 cores each, in three zones. The 20 generators have 2 cores and one pipelining client each, instead of the benchmark's 320 clients.
-[The commands](../../docs/scaling.md#method) are the manual's. The brief's 2 TB was not run.
+[The commands](../../docs/scaling.md#method) are the manual's. The target of 2 TB was not run.
 
 All are shared virtual machines. Their network is a tunnel in user space on their own cores, with an idle round trip of 2 ms, so it is slower than a real one, and speeds differ between machines and runs.
 Each machine recorded `/proc/stat`, `/proc/diskstats` and its processes' CPU times every second, and each server its `/metrics` every three.
