@@ -68,8 +68,12 @@ The workers of a server share one `Node` under a mutex, so whichever worker rece
   93% of its capacity. It now keeps the fetch of its arrival. A separate limit for the fetching requests gained nothing, and caused 4 to 7 times as many timeouts.
 - **A member with a stalled disk stopped answering, and nothing reported it.** With memory durability its server never exits, so one further crash among three stopped
   all commits. Such a member now answers without its save after 250 ms. Its disk is then the one old disk that R84 tolerates. With disk durability it counts as missing after 1 s.
+- **A member whose host clock was a minute ahead skipped the wait for its ceiling** after a power cut, so commit times led by up to 0.3 s. Only the agreed time shortens that wait now.
 
 ## Not done
+
+At cluster version 3, a write takes neither its client's timestamp nor a tick that covers all earlier clocks. With clocks seconds apart, it can therefore be dated below that client's
+previous write until the covering fetch, about 0.5 s later. P2 holds, because reads take locks until then. The upgrade's test does not check that order.
 
 Relays have one level, which suffices for about 1,000 servers by calculation. Members hold as many primaries as other servers, although they carry more packets.
 The planner does not replace a member whose server runs but cannot save its ceiling.

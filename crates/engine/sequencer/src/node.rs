@@ -35,6 +35,13 @@ pub struct Clocks {
     pub is_time_agreed: bool,
 }
 
+impl Clocks {
+    /// Returns `time` if it is agreed, and else 0.
+    fn get_agreed_time(self) -> Tick {
+        if self.is_time_agreed { self.time } else { Tick(0) }
+    }
+}
+
 /// What the caller of a [`Node`] must do.
 #[derive(Debug)]
 pub enum NodeOutput {
@@ -159,7 +166,7 @@ impl Node {
     ) {
         let index =
             if self.policy.shares_caller { self.callers.len() - 1 } else { worker_index.into() };
-        let time = if clocks.is_time_agreed { clocks.time } else { Tick(0) };
+        let time = clocks.get_agreed_time();
         self.callers[index].request_fetch(Waiter::Worker(worker_index, token), carried, time);
     }
 
@@ -285,10 +292,11 @@ impl Node {
                     && receiver == self.process.incarnation
                     && self.is_activating() =>
             {
+                // A host clock that is ahead must not shorten the wait for a ceiling (R69).
                 self.activation.record_report(
                     (server, report),
                     &self.configuration,
-                    clocks.time,
+                    clocks.get_agreed_time(),
                     clocks.now,
                 );
                 self.advance_activation(clocks);

@@ -5,11 +5,15 @@ mod cluster;
 use std::time::Duration;
 
 use rand::Rng;
-use stampede_protocol::id::ServerId;
+use stampede_protocol::id::{Incarnation, ServerId};
+use stampede_protocol::membership::Member;
 use stampede_protocol::sequencer::{SequencerBody, Tick};
 
 use self::cluster::{Cluster, Faults};
+use crate::member::Counter;
 use crate::selection::{ServerCondition, ServerState, plan_members};
+use crate::sessions::Sessions;
+use crate::storage::Storage;
 use crate::{SavedState, create_first_configuration};
 
 fn describe_servers<'a>(zones: &[&'a str]) -> Vec<ServerState<'a>> {
@@ -145,6 +149,21 @@ fn forced_recovery_starts_above_the_timestamps_of_the_survivors() {
     cluster.planner.start_recovery();
     assert!(cluster.complete_fetch(2) > Tick(1 << 40));
     assert_eq!(cluster.get_configuration(0).members, [0, 1, 2].map(ServerId));
+}
+
+/// A member answers and restarts. Its successor learns a tick from members that answer the same fetch only afterward.
+#[test]
+fn fetch_combines_no_answers_from_before_and_after_a_report() {
+    let successor = Member { server: ServerId(0), incarnation: Incarnation(2) };
+    let (mut counter, mut sessions) = (Counter::new(Incarnation(7)), Sessions::default());
+    sessions.record_answer(ServerId(1), counter.get_session());
+    let round = sessions.start_round();
+    assert!(sessions.record_answer(ServerId(1), counter.get_session()) <= round);
+    counter.create_report(successor, &Storage::default());
+    assert!(
+        sessions.record_answer(ServerId(1), counter.get_session()) > round,
+        "the answer counts for the fetch"
+    );
 }
 
 /// [`Cluster`] asserts that each fetch exceeds all that ended before it began.

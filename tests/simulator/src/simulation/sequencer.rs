@@ -36,11 +36,13 @@ impl FetchChecker {
         let (result, started) =
             (Tick::from_timestamp(turn.fetches.get_result()), turn.fetches.get_last_started());
         self.highest_result = self.highest_result.max(result);
-        if self.is_disabled || turn.timestamp_source != TimestampSource::Sequencer {
-            return;
-        }
         let (last_started, running) =
             self.workers.entry((turn.member.incarnation, turn.worker_index)).or_default();
+        if self.is_disabled || turn.timestamp_source != TimestampSource::Sequencer {
+            // A later turn must not take this fetch for a new one.
+            *last_started = started;
+            return;
+        }
         while let Some((_, earlier)) =
             running.pop_front_if(|(ticket, _)| turn.fetches.is_complete(*ticket))
         {

@@ -58,7 +58,11 @@ impl Workload {
             Ok(commit) => {
                 self.record_commit(index, &commit, time_us);
                 if !commit.is_replay {
-                    let client_id = clients.clients[request.client_index].process_id;
+                    let client_id = if self.options.ignores_client_order {
+                        index as u64
+                    } else {
+                        clients.clients[request.client_index].process_id
+                    };
                     self.history.record_committer(index, client_id, commit.get_exact_timestamp());
                 }
             }

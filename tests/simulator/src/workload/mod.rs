@@ -40,6 +40,8 @@ const LONG_TIMEOUT: Duration = Duration::from_secs(10);
 /// The intensity and the mix of a workload.
 #[derive(Clone, Copy, Debug)]
 pub struct WorkloadOptions {
+    /// Whether timestamps need not follow the order of each client, as during an upgrade with skewed clocks (R81).
+    pub ignores_client_order: bool,
     /// The mean time between two bursts of transactions.
     pub interval: Duration,
     /// The largest number of transactions in one burst.
@@ -70,6 +72,7 @@ pub struct WorkloadOptions {
 impl Default for WorkloadOptions {
     fn default() -> Self {
         Self {
+            ignores_client_order: false,
             interval: Duration::from_millis(10),
             max_burst_size: 3,
             max_concurrency: 16,

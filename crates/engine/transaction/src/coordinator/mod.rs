@@ -804,7 +804,9 @@ impl Coordinator {
     /// Aborts the client's closed `attempt`, for whose intents the new one would wait (R10).
     #[cold]
     fn abort_replaced_attempt(&self, context: &mut Context, votes: &Votes, attempt: AttemptId) {
-        if self.attempts.find_attempt(context.service.partition, attempt).is_none() {
+        if self.attempts.find_attempt(context.service.partition, attempt).is_none()
+            || is_mutated("repeated-execute-aborts-decision")
+        {
             for voter in votes.get_voters() {
                 let address = context.messenger.locate_primary(voter.share.partition, attempt);
                 context.hold_message(address, GatedMessage::Aborted);

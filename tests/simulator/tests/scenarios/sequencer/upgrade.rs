@@ -64,7 +64,11 @@ fn finalize_survives_crashes_and_power_cuts_with_skewed_clocks() {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut simulation =
             create_upgraded_cluster(create_skewed_options(seed, 3 + seed as usize % 4));
-        simulation.start_workload(Default::default());
+        // Until the covering fetch, a write can be dated below one that a fast clock has dated. P2 still holds.
+        simulation.start_workload(stampede_sim::WorkloadOptions {
+            ignores_client_order: true,
+            ..Default::default()
+        });
         simulation.start_planner_request(0, PlannerRequest::FinalizeUpgrade);
         simulation
             .run_until(Duration::from_secs(1), |simulation| !list_members(simulation).is_empty());
