@@ -50,7 +50,7 @@ pub(crate) fn send_verdicts(
     }
 }
 
-/// Returns the age of the oldest report, if the reports show every copy as current.
+/// Returns the age of the oldest report, if the reports show every copy as current and the sequencer can lose a member.
 fn check_copies(cluster: &Cluster, now: Timestamp) -> Result<Duration, Redundancy> {
     let mut oldest_report_at = now;
     for server in cluster.servers.values().filter(|server| server.totals.replica_count > 0) {
@@ -77,5 +77,20 @@ fn check_copies(cluster: &Cluster, now: Timestamp) -> Result<Duration, Redundanc
         }
         oldest_report_at = oldest_report_at.min(partition.reported_at);
     }
+    if !can_sequencer_lose_member(cluster, now) {
+        return Err(Redundancy::Unconfirmed);
+    }
     Ok(now - oldest_report_at)
+}
+
+/// Returns whether the sequencer keeps its quorum without any one member. A replacement can have all of its copies
+/// while the replaced server is still a member.
+fn can_sequencer_lose_member(cluster: &Cluster, now: Timestamp) -> bool {
+    let configuration = &cluster.sequencer.configuration;
+    let is_running = |id| {
+        cluster.servers.get(&id).is_some_and(|server| !server.is_down(now) && !server.is_stopping())
+    };
+    configuration
+        .iterate_voters()
+        .all(|stopped| configuration.has_quorum(|id| id != stopped && is_running(id)))
 }

@@ -172,6 +172,24 @@ fn restarted_member_is_not_ready_until_it_is_active() {
 }
 
 #[test]
+fn no_server_is_ready_while_the_sequencer_cannot_lose_a_member() {
+    let mut simulation = create_cluster_with_separate_members();
+    let check_readiness = |simulation: &Simulation| {
+        simulation.iterate_workers(ServerId(1)).next().unwrap().check_readiness()
+    };
+    simulation.wait_until("server 1 is ready", |simulation| check_readiness(simulation).is_ok());
+    // The members cannot change without a fetch.
+    intercept(&mut simulation, Verdict::Drop, is_sequencer_message);
+    for member in list_members(&simulation).into_iter().take(2) {
+        simulation.kill_server(member);
+    }
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!(check_readiness(&simulation), Err(NotReady::Unconfirmed));
+    simulation.clear_filter();
+    simulation.wait_until("server 1 is ready", |simulation| check_readiness(simulation).is_ok());
+}
+
+#[test]
 fn stalled_disks_stop_no_member_with_memory_durability() {
     for stalled_count in [1, 2] {
         let mut options = Options::new(1, 3);

@@ -58,7 +58,9 @@ pub enum NotReady {
     #[error("the server has not rejoined the sequencer")]
     RejoiningSequencer,
     /// It has no recent verdict of the planner.
-    #[error("the planner has not confirmed that every partition has all of its copies")]
+    #[error(
+        "the planner has not confirmed that the partitions and the sequencer can lose a server"
+    )]
     Unconfirmed,
 }
 
