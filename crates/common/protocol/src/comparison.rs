@@ -30,12 +30,12 @@ pub enum ComparisonMessage {
     Digest(ComparisonId, Digest),
     /// The sender cannot complete the comparison.
     Cancel(ComparisonId),
-    /// The digests of all copies.
+    /// The digests of all copies. A follower also forwards those that differ to the primary of a later epoch.
     Finish(Box<ComparisonResult>),
     /// Like [`Self::Digest`], from a duplicate: a copy that came as an image, and that no comparison has
     /// found equal to both others since (R55).
     DuplicateDigest(ComparisonId, Digest),
-    /// A duplicate asks the primary for a comparison.
+    /// A duplicate, or the primary before a handover for load, asks the current primary for a comparison.
     Request,
 }
 

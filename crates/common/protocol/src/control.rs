@@ -135,7 +135,7 @@ pub struct Command {
 /// What a [`Command`] asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommandAction {
-    /// Gives the primary role to the member on this server.
+    /// Gives the primary role to the member on this server, once a new comparison has found equal copies (R55).
     HandOver(ServerId),
     /// Replaces a member. If that is the primary, the new member takes the role.
     Replace {
@@ -148,6 +148,9 @@ pub enum CommandAction {
     },
     /// Abandons the replacement, unless the membership is already changing.
     Cancel,
+    /// Like [`Self::HandOver`], but the comparison follows the handover unless the copies are known to differ.
+    /// It needs cluster version 3.
+    HandOverForLoad(ServerId),
 }
 
 /// The load and the primaries of one server.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stampede_protocol::admin::status::{MigrationStatus, MovePhase, MoveReason};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::control::{AgentMessage, Command, CommandAction, PartitionReport};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::time::Timestamp;
@@ -36,7 +37,7 @@ enum Step {
     Finish(Result<(), String>),
 }
 
-fn choose_step(active_move: &Move, report: &PartitionReport) -> Step {
+fn choose_step(active_move: &Move, report: &PartitionReport, version: ClusterVersion) -> Step {
     let Move { id, target, removed, .. } = *active_move;
     let replicas = &report.route.replicas;
     let failure = report.failure.as_ref().filter(|(failed_id, _)| *failed_id == id);
@@ -48,9 +49,11 @@ fn choose_step(active_move: &Move, report: &PartitionReport) -> Step {
     if is_member && (!active_move.is_moving_primary() || report.route.primary == Some(target)) {
         return Step::Finish(Ok(()));
     }
+    let is_for_load = active_move.reason == MoveReason::Load && version >= ClusterVersion::THIRD;
     match (&active_move.cancellation, failure, removed) {
         (Some(cause), Some(_), _) | (None, Some((_, cause)), _) => Step::Finish(Err(cause.clone())),
         (Some(_), None, _) => Step::Send(CommandAction::Cancel),
+        _ if is_member && is_for_load => Step::Send(CommandAction::HandOverForLoad(target)),
         _ if is_member => Step::Send(CommandAction::HandOver(target)),
         (_, _, Some(removed)) if replicas.contains(&removed) => {
             // The planner can choose another target for a move of its own.
@@ -221,7 +224,7 @@ impl MoveDriver {
         let partition = cluster.get_partition(id);
         let Some(active_move) = &partition.placement.active_move else { return };
         let step = match (partition.get_report(cluster.now), &active_move.cancellation) {
-            (Some(report), _) => choose_step(active_move, report),
+            (Some(report), _) => choose_step(active_move, report, cluster.record.cluster_version),
             (None, Some(cause)) if cluster.now - cluster.started_at > REPORT_TIMEOUT => {
                 Step::Finish(Err(cause.clone()))
             }
@@ -241,8 +244,11 @@ impl MoveDriver {
                     // The comparison before a handover takes time in proportion to the partition's size.
                     let is_comparing = (partition.get_report(cluster.now))
                         .is_some_and(|report| report.replacement.is_some());
-                    progress.handover_count +=
-                        u32::from(matches!(action, CommandAction::HandOver(_)) && !is_comparing);
+                    let is_handover = matches!(
+                        action,
+                        CommandAction::HandOver(_) | CommandAction::HandOverForLoad(_)
+                    );
+                    progress.handover_count += u32::from(is_handover && !is_comparing);
                     self.send_command(cluster, id, command);
                 }
             }
@@ -333,6 +339,8 @@ mod tests {
 
     use super::*;
 
+    const VERSION: ClusterVersion = ClusterVersion::THIRD;
+
     fn create_move(reason: MoveReason) -> Move {
         Move {
             id: 5,
@@ -357,7 +365,8 @@ mod tests {
     #[test]
     fn migration_continues_under_any_primary() {
         let migration = create_move(MoveReason::Operator);
-        let choose = |primary, replicas| choose_step(&migration, &create_report(primary, replicas));
+        let choose =
+            |primary, replicas| choose_step(&migration, &create_report(primary, replicas), VERSION);
         let replace =
             CommandAction::Replace { removed: ServerId(1), added: ServerId(4), may_throttle: true };
         assert_eq!(choose(1, &[1, 2, 3]), Step::Send(replace));
@@ -369,6 +378,16 @@ mod tests {
     }
 
     #[test]
+    fn handover_for_load_needs_the_third_cluster_version() {
+        let (load_move, report) = (create_move(MoveReason::Load), create_report(2, &[4, 2, 3]));
+        let steps = [ClusterVersion::SECOND, ClusterVersion::THIRD]
+            .map(|version| choose_step(&load_move, &report, version));
+        let actions =
+            [CommandAction::HandOver(ServerId(4)), CommandAction::HandOverForLoad(ServerId(4))];
+        assert_eq!(steps, actions.map(Step::Send));
+    }
+
+    #[test]
     fn automatic_move_throttles_no_writes() {
         let replace = CommandAction::Replace {
             removed: ServerId(1),
@@ -377,7 +396,7 @@ mod tests {
         };
         use MoveReason::*;
         for reason in [Repair, Drain, Load, Memory, Rebalance] {
-            let step = choose_step(&create_move(reason), &create_report(1, &[1, 2, 3]));
+            let step = choose_step(&create_move(reason), &create_report(1, &[1, 2, 3]), VERSION);
             assert_eq!(step, Step::Send(replace), "{reason:?}");
         }
     }
@@ -388,9 +407,15 @@ mod tests {
         let repair = Move { cancellation, ..create_move(MoveReason::Repair) };
         let mut report = create_report(2, &[1, 2, 3]);
         report.failure = Some((4, "an earlier move failed".to_owned()));
-        assert_eq!(choose_step(&repair, &report), Step::Send(CommandAction::Cancel));
+        assert_eq!(choose_step(&repair, &report, VERSION), Step::Send(CommandAction::Cancel));
         report.failure = Some((5, String::new()));
-        assert_eq!(choose_step(&repair, &report), Step::Finish(Err("cancelled".to_owned())));
-        assert_eq!(choose_step(&repair, &create_report(2, &[4, 2, 3])), Step::Finish(Ok(())));
+        assert_eq!(
+            choose_step(&repair, &report, VERSION),
+            Step::Finish(Err("cancelled".to_owned()))
+        );
+        assert_eq!(
+            choose_step(&repair, &create_report(2, &[4, 2, 3]), VERSION),
+            Step::Finish(Ok(()))
+        );
     }
 }

@@ -7,9 +7,13 @@
 //!
 //! An image repeats the errors of its source. So a copy that came as one is a duplicate until a comparison
 //! finds all three equal, and outvotes no other copy meanwhile (R55).
+//!
+//! A result is kept only in memory. The members forward one that shows a difference to each later primary,
+//! which may have restarted or joined since.
 
 use std::time::Duration;
 
+use stampede_mutation::is_mutated;
 use stampede_protocol::comparison::{
     ComparisonId, ComparisonMessage, ComparisonOutcome, ComparisonResult, ComparisonStatus, Digest,
 };
@@ -43,6 +47,8 @@ pub struct Comparator {
     pub is_duplicate: bool,
     /// Whether a comparison has finished since the state was loaded or replaced.
     was_compared: bool,
+    /// Whether the replica has started a handover for load, and no comparison has finished since.
+    is_postponed: bool,
     /// Whether a move or an operator awaits the running or next comparison, which is then not paced.
     is_awaited: bool,
 }
@@ -83,6 +89,7 @@ impl Comparator {
             is_diverged: false,
             is_duplicate: false,
             was_compared: false,
+            is_postponed: false,
             is_awaited: false,
         }
     }
@@ -104,8 +111,13 @@ impl Comparator {
     }
 
     /// Returns the outcome of the last comparison that the replica took part in.
-    pub fn get_last_outcome(&self) -> Option<ComparisonOutcome> {
+    fn get_last_outcome(&self) -> Option<ComparisonOutcome> {
         self.last_result.as_ref().map(|result| result.get_outcome())
+    }
+
+    /// Returns whether the last comparison found different copies.
+    pub fn has_difference(&self) -> bool {
+        self.get_last_outcome().is_some_and(|outcome| outcome != ComparisonOutcome::Equal)
     }
 
     /// Returns whether the last comparison found different copies, and could rebuild none.
@@ -113,20 +125,31 @@ impl Comparator {
         self.get_last_outcome() == Some(ComparisonOutcome::NoMajority)
     }
 
-    /// Asks `primary` for the first comparison of a duplicate, which cannot vote until then.
-    pub fn request_first_comparison(
+    /// Asks `primary` for a postponed comparison, or for the first one of a duplicate, which cannot vote until then.
+    pub fn request_due_comparison(
         &self,
         primary: Member,
         log: &ReplicatedLog,
         context: &mut Context<'_>,
     ) {
         let configuration = log.get_settled_configuration();
-        if self.is_duplicate
-            && !self.was_compared
+        if (self.is_postponed || self.is_duplicate && !self.was_compared)
             && self.running.is_none()
             && configuration.is_some_and(|known| known.has_member(context.turn.member))
         {
             self.send_message(primary, ComparisonMessage::Request, context);
+        }
+    }
+
+    /// Sends the last result to the `primary` of `epoch`, if it shows a difference and is from an earlier epoch.
+    pub fn forward_difference(&self, primary: Member, epoch: Epoch, context: &mut Context<'_>) {
+        if let Some(result) = &self.last_result
+            && result.id.epoch < epoch
+            && self.has_difference()
+            && primary != context.turn.member
+            && !is_mutated("new-primary-forgets-difference")
+        {
+            self.send_message(primary, ComparisonMessage::Finish(result.clone()), context);
         }
     }
 
@@ -225,6 +248,15 @@ impl Comparator {
             ComparisonMessage::Finish(ref result) if running_id == Some(result.id) => {
                 self.finish_comparison(**result, context);
             }
+            ComparisonMessage::Finish(ref result)
+                if result.id.epoch < epoch
+                    && result.get_outcome() != ComparisonOutcome::Equal
+                    && self.last_result.as_ref().is_none_or(|last| last.id < result.id) =>
+            {
+                // The copies may have been rebuilt since, so only a new comparison discards one.
+                self.set_last_result(**result, context);
+                context.shared.comparisons.request_comparison(self.partition);
+            }
             _ => {}
         }
     }
@@ -255,7 +287,7 @@ impl Comparator {
             running.is_started && running.digests.contains(&(context.turn.member, None))
         };
         if self.is_awaited && self.running.as_deref().is_some_and(is_hashing) {
-            context.shared.comparisons.request_step(context.turn.now);
+            context.shared.comparisons.request_step(self.partition, context.turn.now);
         }
         if self.running.as_ref().is_some_and(|running| running.resend_time <= context.turn.now) {
             self.send_progress(context);
@@ -266,6 +298,12 @@ impl Comparator {
     pub fn cancel_comparison(&mut self, state: &mut PartitionState) {
         (self.running, self.is_awaited) = (None, false);
         state.cancel_digest();
+    }
+
+    /// Cancels the running comparison, if any, and asks the primary for another until one has finished.
+    pub fn postpone_comparison(&mut self, state: &mut PartitionState) {
+        self.cancel_comparison(state);
+        self.is_postponed = !is_mutated("no-comparison-after-handover");
     }
 
     /// Forgets what concerns the replica's previous state.
@@ -379,7 +417,8 @@ impl Comparator {
     }
 
     fn finish_comparison(&mut self, result: ComparisonResult, context: &mut Context<'_>) {
-        (self.running, self.is_awaited, self.was_compared) = (None, false, true);
+        (self.running, self.is_awaited) = (None, false);
+        (self.was_compared, self.is_postponed) = (true, false);
         self.is_diverged |=
             result.get_outcome() == ComparisonOutcome::Diverged(context.turn.member);
         if result.get_outcome() != ComparisonOutcome::Equal {
@@ -387,6 +426,10 @@ impl Comparator {
         } else if std::mem::take(&mut self.is_duplicate) {
             context.shared.disk.write_record(self.partition, &DiskRecord::Duplicate(false));
         }
+        self.set_last_result(result, context);
+    }
+
+    fn set_last_result(&mut self, result: ComparisonResult, context: &mut Context<'_>) {
         let had_no_majority = self.has_no_majority();
         self.last_result = Some(Box::new(result));
         if self.has_no_majority() != had_no_majority {

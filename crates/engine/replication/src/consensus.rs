@@ -110,7 +110,8 @@ impl Consensus {
         copy.log.release_spare_capacity();
         copy.state.release_memory(copy.log.get_stable_index());
         if let Some(primary) = self.get_live_primary(context.get_view()) {
-            copy.comparator.request_first_comparison(primary, &copy.log, context);
+            copy.comparator.request_due_comparison(primary, &copy.log, context);
+            copy.comparator.forward_difference(primary, copy.get_epoch(), context);
         }
         if self.get_primary().is_some() {
             self.check_quorum(copy, context);
@@ -491,6 +492,7 @@ impl Consensus {
         let partition = copy.get_partition();
         assert!(self.get_primary().is_none(), "partition {partition} has two primaries in {epoch}");
         self.role = Role::Follower(Follower::new(sender));
+        copy.comparator.forward_difference(sender, epoch, context);
         self.timer.can_replace_lagging_primary = has_prompt_quorum(copy, context.get_view());
         self.watch_peers(copy, context);
         copy.publish_route(sender.server, context);

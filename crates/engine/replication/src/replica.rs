@@ -519,6 +519,16 @@ impl Replica {
         primary.request_handover(target, &self.copy, context)
     }
 
+    /// Like [`Self::start_handover`], but compares the copies afterward unless they are known to differ (R55).
+    pub fn start_handover_for_load(
+        &mut self,
+        target: ServerId,
+        context: &mut Context<'_>,
+    ) -> Result<(), MembershipError> {
+        let primary = self.consensus.get_primary_mut().ok_or(MembershipError::NotPrimary)?;
+        primary.request_handover_for_load(target, &mut self.copy, context)
+    }
+
     /// Starts a handover to the member with the least lag that can take the role, if there is one.
     pub fn hand_over_to_any_member(&mut self, context: &mut Context<'_>) {
         if let Some(primary) = self.consensus.get_primary_mut() {

@@ -18,14 +18,18 @@ const WORKER_CAPACITY: u32 = 900;
 /// The latency of a read on a worker that is not saturated.
 const LATENCY_BOUND: Duration = Duration::from_millis(10);
 
-pub fn create_cluster(server_count: usize, worker_count: u16) -> Simulation {
+pub fn create_options(server_count: usize, worker_count: u16) -> Options {
     let mut options = Options {
         partition_count: 24,
         worker_counts: vec![worker_count; server_count],
         ..Options::new(1, server_count)
     };
     options.cpu.commit_cost = Duration::from_millis(1);
-    let mut simulation = Simulation::new(options);
+    options
+}
+
+pub fn create_cluster(server_count: usize, worker_count: u16) -> Simulation {
+    let mut simulation = Simulation::new(create_options(server_count, worker_count));
     simulation.run_for(Duration::from_millis(1500));
     simulation
 }

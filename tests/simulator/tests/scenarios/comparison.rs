@@ -1,5 +1,7 @@
 //! The comparison of copies, and the rebuilding of one that has diverged.
 
+mod load_handover;
+
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,7 +10,7 @@ use stampede_client::Target;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::comparison::{ComparisonMessage, ComparisonOutcome, ComparisonStatus};
-use stampede_protocol::id::ServerId;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::ReplicationMessage;
@@ -20,6 +22,16 @@ use crate::support::{
 
 /// Adds a record that no transaction reads to the copy of [`HOME`] on `server`.
 fn add_record(simulation: &mut Simulation, server: ServerId, number: u32, value: &[u8]) {
+    add_partition_record(simulation, server, HOME, number, value);
+}
+
+fn add_partition_record(
+    simulation: &mut Simulation,
+    server: ServerId,
+    partition: PartitionId,
+    number: u32,
+    value: &[u8],
+) {
     let group = format!("stray-{number}");
     let mutation = Mutation {
         space: Space::Metadata,
@@ -27,7 +39,7 @@ fn add_record(simulation: &mut Simulation, server: ServerId, number: u32, value:
         sort_key: &[],
         value: Some(value),
     };
-    simulation.corrupt_record(server, HOME, VersionedMutation { version: 1, mutation });
+    simulation.corrupt_record(server, partition, VersionedMutation { version: 1, mutation });
 }
 
 /// Does what `stampede verify` does for [`HOME`].

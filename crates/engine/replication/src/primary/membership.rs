@@ -331,7 +331,8 @@ impl Replacement {
     /// Returns the step that must precede the learner's membership, or `None` if its copy is verified.
     ///
     /// That copy repeats the errors of one member's, may take the primary role, and cannot outvote another at
-    /// first. So a current copy is removed only after a comparison that follows the image (R55).
+    /// first. So a current copy is removed only after a comparison that follows the image (R55). A move of
+    /// the replaced member's own copy does not wait for a third member that copies an image.
     fn verify_learner(
         self,
         copy: &LocalCopy,

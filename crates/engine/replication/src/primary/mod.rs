@@ -178,11 +178,12 @@ impl Primary {
         (voters.into_iter().all(is_following) && self.is_serving()).then_some(voters)
     }
 
-    /// Starts a comparison, if there are three comparable copies and none is running.
+    /// Starts a comparison, if there are three comparable copies, and no comparison or handover is running.
     pub fn start_comparison(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         let LocalCopy { comparator, hard_state, log, state, .. } = copy;
         if let Some(members) = self.get_comparable_membership(log, context.get_view())
             && !comparator.is_active()
+            && self.handover.is_none()
         {
             comparator.start_comparison(
                 hard_state.epoch,
@@ -814,6 +815,8 @@ impl Primary {
                 self.update_followers(self.submitted_index, copy, context);
             }
             MembershipStep::VerifyImage(image_count) => {
+                // A running comparison precedes the image, so it would only delay the one that counts.
+                copy.comparator.cancel_comparison(&mut copy.state);
                 self.membership.start_verification(image_count, copy);
                 self.take_membership_step(MembershipStep::Compare, copy, context);
             }

@@ -16,12 +16,12 @@ const MAX_ACTIVE_COUNT: usize = 16;
 /// The comparisons that a worker runs or is to start.
 #[derive(Default)]
 pub struct ComparisonQueue {
-    /// The replicas with a comparison in progress, oldest first.
+    /// The replicas with a comparison in progress, in the order in which they are hashed.
     active: Vec<PartitionId>,
     requested: BTreeSet<PartitionId>,
     next_step_time: Timestamp,
-    /// Whether an awaited comparison has requested the next step, at `next_step_time`.
-    is_step_requested: bool,
+    /// The partitions whose awaited comparisons have requested the next step, at `next_step_time`.
+    awaited: Vec<PartitionId>,
     /// The index of the partition that the periodic cycle requests next, and when.
     cycle_index: usize,
     next_cycle_time: Option<Timestamp>,
@@ -60,28 +60,28 @@ impl ComparisonQueue {
     }
 
     /// Removes and returns the active partitions if a step is due. The caller adds those again that
-    /// remain active.
+    /// remain active. The first takes the step's budget until it has finished, and awaited ones come first.
     pub fn take_due(&mut self, now: Timestamp) -> Vec<PartitionId> {
         if now < self.next_step_time {
             return Vec::new();
         }
-        (self.next_step_time, self.is_step_requested) = (now + STEP_INTERVAL, false);
-        // The first takes the step's budget. A move waits for its comparison, so none may stay last.
-        let rotation_count = self.active.len().min(1);
-        self.active.rotate_left(rotation_count);
+        self.next_step_time = now + STEP_INTERVAL;
+        self.active.sort_by_key(|partition| !self.awaited.contains(partition));
+        self.awaited.clear();
         std::mem::take(&mut self.active)
     }
 
-    /// Makes the next turn take a step, without waiting for [`STEP_INTERVAL`].
-    pub fn request_step(&mut self, now: Timestamp) {
-        (self.next_step_time, self.is_step_requested) = (now, true);
+    /// Makes the next turn take a step for `partition`, without waiting for [`STEP_INTERVAL`].
+    pub fn request_step(&mut self, partition: PartitionId, now: Timestamp) {
+        self.next_step_time = now;
+        self.awaited.push(partition);
     }
 
     /// Returns the chunks for a step at `now`. With one in each turn, a comparison would be slowest on a
     /// saturated worker, which needs its move most.
     pub fn count_due_chunks(&self, now: Timestamp) -> u64 {
         let chunk_count = (now - self.next_step_time).div_duration_f64(AWAITED_CHUNK_INTERVAL);
-        if self.is_step_requested { (chunk_count as u64).max(1) } else { 1 }
+        if self.awaited.is_empty() { 1 } else { (chunk_count as u64).max(1) }
     }
 
     #[inline]
@@ -99,15 +99,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_active_comparison_is_first_in_turn() {
+    fn awaited_comparisons_precede_the_others_and_keep_their_order() {
         let (mut queue, mut now) = (ComparisonQueue::new(0), Timestamp(0));
-        (0..3).for_each(|index| queue.add_active(PartitionId(index)));
-        let first_partitions = [(); 3].map(|()| {
+        (0..4).for_each(|index| queue.add_active(PartitionId(index)));
+        let awaited_lists: [&[u16]; 4] = [&[], &[2], &[1, 2], &[1, 2]];
+        let orders = awaited_lists.map(|awaited| {
             now = now + STEP_INTERVAL;
+            awaited.iter().for_each(|&index| queue.request_step(PartitionId(index), now));
             let due = queue.take_due(now);
             due.iter().for_each(|&partition| queue.add_active(partition));
-            due[0]
+            Vec::from_iter(due.iter().map(|partition| partition.0))
         });
-        assert_eq!(BTreeSet::from(first_partitions).len(), 3);
+        assert_eq!(orders, [[0, 1, 2, 3], [2, 0, 1, 3], [2, 1, 0, 3], [2, 1, 0, 3]]);
     }
 }

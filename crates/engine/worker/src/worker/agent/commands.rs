@@ -65,6 +65,9 @@ impl CommandLog {
             CommandAction::HandOver(target) => {
                 replica.start_handover(target, &mut environment.borrow_context())
             }
+            CommandAction::HandOverForLoad(target) => {
+                replica.start_handover_for_load(target, &mut environment.borrow_context())
+            }
             CommandAction::Replace { removed, added, may_throttle } => replica.start_replacement(
                 removed,
                 added,
