@@ -332,6 +332,8 @@ impl Simulation {
         if process.is_ready_to_exit(self.io.scheduler.now) {
             tracing::info!("server {id} exits");
             let restarts_after_exit = process.restarts_after_exit;
+            // The last turn may have completed a fetch, and sent its result to a peer.
+            self.check_invariants(id, worker_index);
             self.retire_marks(id);
             self.servers[get_index(id)].exit_process(&self.options, &mut self.io);
             if restarts_after_exit {
