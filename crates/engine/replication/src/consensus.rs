@@ -443,6 +443,9 @@ impl Consensus {
         context: &mut Context<'_>,
     ) {
         let epoch = copy.get_epoch().to_next();
+        if primary == context.turn.member {
+            copy.handover_epoch = Some(epoch);
+        }
         if successor == context.turn.member {
             let has_log = copy.log.has_copy() && copy.log.get_last_position() == last;
             if !has_log || context.turn.is_stopping {

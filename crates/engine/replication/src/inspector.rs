@@ -91,10 +91,15 @@ impl<'a> ReplicaInspector<'a> {
         }
     }
 
-    /// Returns the successor that this primary has announced. It keeps the requests that reach it
-    /// during its election, so they need not wait here for the result.
+    /// Returns the successor that this replica has announced as the primary, until that one appends. It keeps the
+    /// requests that reach it during its election, so they need not wait here for the result.
     pub fn get_successor(self) -> Option<ServerId> {
-        let handover = self.get_primary()?.get_handover()?;
+        let Some(primary) = self.get_primary() else {
+            let copy = &self.replica.copy;
+            let has_handed_over = copy.handover_epoch == Some(copy.get_epoch());
+            return self.get_elected_candidate().filter(|_| has_handed_over);
+        };
+        let handover = primary.get_handover()?;
         handover.is_announced().then_some(handover.successor.server)
     }
 

@@ -59,6 +59,8 @@ pub struct LocalCopy {
     pub(crate) restart_comparison_epoch: Epoch,
     /// See [`stampede_protocol::recovery::ReplicaStatus::observed_recoveries`]. The epoch of a fence hides them.
     pub(crate) observed_recoveries: BTreeSet<RecoveryId>,
+    /// The last epoch for which this replica, as the primary, has announced a successor.
+    pub(crate) handover_epoch: Option<Epoch>,
     pub(crate) last_pause: Option<Pause>,
     pub(crate) receiver: ImageReceiver,
     /// The size of the outdated copy that has left the memory for its image (R15), or 0 if an earlier process
@@ -85,6 +87,7 @@ impl LocalCopy {
             superseding_lineage: Lineage::default(),
             restart_comparison_epoch: Epoch::default(),
             observed_recoveries: BTreeSet::new(),
+            handover_epoch: None,
             last_pause: None,
             receiver: ImageReceiver::default(),
             unloaded_bytes: None,

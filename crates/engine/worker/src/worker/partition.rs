@@ -368,9 +368,13 @@ impl Partition {
     /// Returns whether a frame from `origin` should wait for a new primary. A client's request waits for the fetch of
     /// that primary in the worker instead.
     fn is_primary_changing(&self, origin: Origin, environment: &Environment) -> bool {
-        environment.inspect(&self.replica).is_primary_changing()
-            || matches!(origin, Origin::Peer(_))
-                && self.service.is_awaiting_fetch(&self.replica, environment)
+        let inspector = environment.inspect(&self.replica);
+        if matches!(origin, Origin::Peer(_)) {
+            inspector.is_primary_changing()
+                || self.service.is_awaiting_fetch(&self.replica, environment)
+        } else {
+            inspector.is_primary_changing() && inspector.get_successor().is_none()
+        }
     }
 
     /// Keeps `frame` until the new primary is known. Returns false if none is expected soon.
@@ -402,10 +406,8 @@ impl Partition {
         let (partition, now) = (self.replica.get_partition(), environment.turn.now);
         let Some(mut parked) = self.parked.take() else { return };
         // Those of peers are parked again if they are released together with those of clients.
-        let is_waiting = environment.inspect(&self.replica).is_primary_changing()
-            || parked
-                .iterate()
-                .all(|((origin, _), _)| self.is_primary_changing(origin, environment));
+        let is_waiting =
+            parked.iterate().all(|((origin, _), _)| self.is_primary_changing(origin, environment));
         parked.drain_while(
             |&(_, deadline)| !is_waiting || deadline <= now,
             |(origin, _), bytes| {
