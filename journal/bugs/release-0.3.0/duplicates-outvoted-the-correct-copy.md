@@ -12,6 +12,7 @@ transaction spread its value. A model tester also noticed that `status` showed n
 - A copy that came as an image is a **duplicate** until a comparison finds all three equal. Two equal copies outvote the third only if neither is a duplicate. That covers repairs, moves,
   emptied servers and followers that fell behind the log. The mark is on disk, and a duplicate asks for a comparison within seconds. It needs cluster version 2.
 - A move, and every handover that the planner requests, waits for a new comparison while all three members answer. A diverged copy is rebuilt first.
+  A handover for load [now compares afterward](../../decisions/compare-after-a-handover-for-load.md).
 - Without a majority nothing is discarded, those moves and handovers fail, and `status` has a critical problem. New images then come from the primary, so an operator can replace the followers.
 
 | Rejected | Why |
