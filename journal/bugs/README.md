@@ -68,6 +68,7 @@
 - [A failed handover left committed rows locked](commits/deferred-commit-lost-in-handover.md)
 - [Requests refused by an unavailable home locked rows elsewhere](commits/direct-prepare-during-an-outage.md)
 - [A logged intent made every primary panic](commits/intent-conditions-tested-again.md)
+- [A new process trusted the rate of its clock](commits/new-process-trusted-its-clock-rate.md)
 - [A guard in doubt starved the reads of a hot row](commits/passive-read-behind-a-guard.md)
 - [A pause inside a turn changed lifetimes](commits/pause-inside-a-turn.md)
 - [An interactive transaction that read over 32 MiB of one partition starved](commits/reads-above-the-reservation-limit.md)
@@ -172,6 +173,7 @@
 - [A server served another cluster's data directory](operation/foreign-data-directory.md)
 - [A graceful stop ended too early](operation/graceful-stop-ends-early.md)
 - [A graceful stop did not wait for a member that was catching up](operation/graceful-stop-ignores-lagging-copy.md)
+- [Without the planner, no metric showed an unavailable partition](operation/lost-planner-hid-unavailable-partitions.md)
 - [The metrics hid two kinds of unavailable partition](operation/metrics-hid-unavailable-partitions.md)
 - [A reload installed a certificate that no client accepts](operation/reload-of-an-unusable-certificate.md)
 - [Another program on its former port blocked a moved server](operation/reused-port-blocked-a-moved-server.md)
@@ -207,6 +209,7 @@
 - [A move waited for a comparison at the periodic pace](placement/move-waits-for-paced-comparison.md)
 - [Moves that one failed link blocked](placement/moves-behind-a-failed-link.md)
 - [A new planner forgot dead and replaced servers](placement/new-planner-forgets-outages.md)
+- [Readiness ignored the sequencer's members](placement/readiness-ignored-the-sequencer.md)
 - [A lost copy was never rebuilt under writes that its link carried easily](placement/rebuild-never-finishes.md)
 - [A relay sent over a failed link without end](placement/relay-over-failed-link.md)
 - [A removed server rejoined](placement/removed-server-rejoined.md)
@@ -214,6 +217,7 @@
 - [A server that accepts no connection](placement/server-that-accepts-no-connection.md)
 - [A new server in the smallest zone did not receive its share](placement/share-of-a-small-zone.md)
 - [A server with a slow inbound link kept its primaries (partly fixed)](placement/slow-inbound-link.md)
+- [A takeover behind growing inbound queues took 2.3 s](placement/slow-takeover-behind-growing-queues.md)
 - [Small clusters demoted no server](placement/small-clusters-demoted-no-server.md)
 - [The smallest server blocked inserts](placement/smallest-server-blocks-inserts.md)
 - [A vote took a link that its server knew had failed](placement/vote-took-a-failed-link.md)

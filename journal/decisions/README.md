@@ -14,7 +14,8 @@
 - [The cluster version](cluster-version.md)
 - [Commit by votes](commit-by-votes.md)
 - [The commit protocol](commit-protocol.md)
-- [Commit timestamps](commit-timestamps.md)
+- [Commit timestamps](commit-timestamps.md) (superseded)
+- [A handover for load compares the copies afterward](compare-after-a-handover-for-load.md)
 - [Validation refuses a condition that cannot hold](conditions-that-cannot-hold.md)
 - [Collapse under contention](contention-collapse.md)
 - [Continuous backup, and cuts at a timestamp](continuous-backup.md)
@@ -71,13 +72,16 @@
 - [A move copies the member that it replaces](moves-copy-the-replaced-member.md)
 - [Moves on stale reports, and the tail of a sale's start](moves-on-stale-reports.md)
 - [Old data opens through one crate, and old programs no longer run](old-releases.md)
+- [One limit per server in the client](one-client-limit.md)
+- [One load state for each turn](one-load-state.md)
 - [One read algorithm](one-read-algorithm.md)
-- [One scheduler for each worker](one-scheduler.md)
+- [One scheduler for each worker](one-scheduler.md) (superseded)
 - [The order of additions under clock skew](order-of-additions.md) (superseded)
 - [Overload](overload.md)
 - [Failed keys are packed, and share their error](packed-failures.md)
 - [Links that fail between healthy machines](partial-partitions.md)
 - [Periodic passes over all partitions stalled busy workers](periodic-stalls.md)
+- [Equal shares while there is room](placement-by-capacity.md)
 - [The planner tells the time](planner-time.md)
 - [The planner: reports, table updates and balancing](planner.md)
 - [Prefetching, and the instruction count](prefetching.md)
@@ -97,6 +101,7 @@
 - [The row store](row-store.md)
 - [Scale: from 4 machines to 1,000](scale.md)
 - [One send policy, and links that belong to servers](send-policy.md)
+- [A sequencer without a primary](sequencer.md)
 - [Shared rounds, and the cost of a round](shared-rounds.md)
 - [One thread for a lightly loaded server](shared-thread.md) (superseded)
 - [Shedding by the expected wait](shedding-by-expected-wait.md)
@@ -114,6 +119,7 @@
 - [Checking timestamps and read levels](timestamp-model.md) (superseded)
 - [TLS records in the worker's buffers](tls-records.md)
 - [The transaction path, rebuilt](transaction-path.md)
+- [A turn budget and a wait limit](turn-budget-and-wait-limit.md)
 - [JSON, files and fuzzing](untrusted-input.md)
 - [Workers and connections](workers-and-connections.md)
 - [The write-ahead log](write-ahead-log.md)

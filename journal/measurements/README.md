@@ -15,9 +15,11 @@
 - [The figures of version 0.1.0](figures-of-0.1.0.md)
 - [Figures of version 0.2.0](figures-of-0.2.0.md)
 - [Every run behind the single-machine figures](figures.md)
+- [The fixed costs of a turn](fixed-costs-of-a-turn.md)
 - [Process tests that failed on another machine](flaky-tests.md)
 - [The independent check](independent-check.md)
 - [Three servers of two cores, with the sequencer](one-machine-with-the-sequencer.md)
+- [A simulator profile of 64 shared virtual machines](scale-profile.md)
 - [Driving Valkey Cluster fairly](valkey-comparison.md)
 - [Where the time goes in the production sale](where-the-time-goes-0.2.0.md)
 - [Where the time goes in release 0.3.0](where-the-time-goes-0.3.0.md)
