@@ -155,6 +155,29 @@ fn power_cut_of_all_servers_needs_no_planner_and_one_member_may_be_missing_or_ol
 }
 
 #[test]
+fn members_await_their_ceilings_although_a_host_clock_is_ahead() {
+    for fast_index in 0..3 {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        commit_deposit(&mut simulation);
+        let servers = simulation.list_servers();
+        simulation.set_wall_clock_offset(servers[fast_index], HOUR_US);
+        servers.iter().for_each(|&server| simulation.cut_power(server));
+        servers.iter().for_each(|&server| simulation.start_server(server));
+        simulation.wait_until("a member is active", |simulation| {
+            servers.iter().any(|&server| simulation.is_sequencer_member_active(server))
+        });
+        let elapsed = simulation.get_time() - stampede_protocol::time::Timestamp(0);
+        assert!(
+            elapsed > to_millis(900),
+            "a member is active after {elapsed:?}, below its ceiling of 1 s"
+        );
+        assert!(
+            commit_deposit(&mut simulation).to_unix_us() <= simulation.get_wall_clock_us() + 10_000
+        );
+    }
+}
+
+#[test]
 fn restarted_member_is_not_ready_until_it_is_active() {
     let mut simulation = create_cluster_with_separate_members();
     let member = list_members(&simulation)[0];
