@@ -68,7 +68,8 @@ The workers of a server share one `Node` under a mutex, so whichever worker rece
   93% of its capacity. It now keeps the fetch of its arrival. A separate limit for the fetching requests gained nothing, and caused 4 to 7 times as many timeouts.
 - **A member with a stalled disk stopped answering, and nothing reported it.** With memory durability its server never exits, so one further crash among three stopped
   all commits. Such a member now answers without its save after 250 ms. Its disk is then the one old disk that R84 tolerates. With disk durability it counts as missing after 1 s.
-- **A member whose host clock was a minute ahead skipped the wait for its ceiling** after a power cut, so commit times led by up to 0.3 s. Only the agreed time shortens that wait now.
+- **A member whose host clock was a minute ahead skipped the wait for its ceiling** after a power cut, so commit times led by up to 0.8 s. Using the agreed time did not help, because a new
+  process can agree on its own wrong clock. The slowest clock among the reports now decides the wait.
 
 ## Not done
 

@@ -147,8 +147,8 @@ pub enum SequencerBody {
     RelayAnswer(RoundId, Tick),
     /// From a process that is to become active: asks a member for a [`Self::Report`].
     QueryReport,
-    /// The answer to a [`Self::QueryReport`] of the process with this incarnation.
-    Report(Incarnation, MemberReport),
+    /// The answer to a [`Self::QueryReport`] of the process with this incarnation, and the sender's wall-clock time.
+    Report(Incarnation, MemberReport, Tick),
     /// The sender's newest configuration. A receiver with a newer one answers with that.
     Configuration(Box<SequencerConfiguration>),
 }

@@ -20,6 +20,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Activation {
     /// The reports that name the process's newest configuration.
     reports: BTreeMap<ServerId, MemberReport>,
+    /// The wall-clock time in each server's last report, and when that arrived.
+    report_times: BTreeMap<ServerId, (Tick, Timestamp)>,
     next_query_time: Timestamp,
     /// The tick at which the process starts, and the earliest time of that start.
     start: Option<(Tick, Timestamp)>,
@@ -50,7 +52,7 @@ impl Activation {
         self.next_query_time
     }
 
-    /// Records the `report` of `sender`, which names `configuration`. The wall clock shows `time`.
+    /// Records the `report` of `sender`, which names `configuration`. Its wall clock showed `time`.
     pub fn record_report(
         &mut self,
         (sender, report): (ServerId, MemberReport),
@@ -59,13 +61,18 @@ impl Activation {
         now: Timestamp,
     ) {
         self.reports.insert(sender, report);
+        self.report_times.insert(sender, (time, now));
         let Some(bound) = evaluate_reports(&self.reports, configuration) else { return };
         let start = match bound {
             MemberReport::Active(tick) => (tick, now),
-            // A ceiling is ahead of the wall clock, and commit times must not be (R69).
+            // A ceiling is ahead of the wall clock, and commit times must not be (R69). The slowest clock decides,
+            // because new processes have no reliable agreed time.
             MemberReport::Ceiling(tick) => {
-                let lead = Tick(tick.0.saturating_sub(time.0)).to_timestamp();
-                (tick, now + Duration::from_nanos(lead.0).min(CEILING_LEAD))
+                let compute_end = |&(time, arrival_time): &(Tick, Timestamp)| {
+                    let lead = Tick(tick.0.saturating_sub(time.0)).to_timestamp();
+                    arrival_time + Duration::from_nanos(lead.0).min(CEILING_LEAD)
+                };
+                (tick, self.report_times.values().map(compute_end).fold(now, Ord::max))
             }
         };
         // Every bound is valid. Further reports can replace a ceiling by the tick of an active majority.

@@ -35,13 +35,6 @@ pub struct Clocks {
     pub is_time_agreed: bool,
 }
 
-impl Clocks {
-    /// Returns `time` if it is agreed, and else 0.
-    fn get_agreed_time(self) -> Tick {
-        if self.is_time_agreed { self.time } else { Tick(0) }
-    }
-}
-
 /// What the caller of a [`Node`] must do.
 #[derive(Debug)]
 pub enum NodeOutput {
@@ -166,7 +159,7 @@ impl Node {
     ) {
         let index =
             if self.policy.shares_caller { self.callers.len() - 1 } else { worker_index.into() };
-        let time = clocks.get_agreed_time();
+        let time = if clocks.is_time_agreed { clocks.time } else { Tick(0) };
         self.callers[index].request_fetch(Waiter::Worker(worker_index, token), carried, time);
     }
 
@@ -284,19 +277,21 @@ impl Node {
                 if number == own_number && self.has_saved_configuration() =>
             {
                 if let Some(report) = self.counter.create_report(sender, &self.storage) {
-                    self.send_message(server, SequencerBody::Report(sender.incarnation, report));
+                    self.send_message(
+                        server,
+                        SequencerBody::Report(sender.incarnation, report, clocks.time),
+                    );
                 }
             }
-            SequencerBody::Report(receiver, report)
+            SequencerBody::Report(receiver, report, time)
                 if number == own_number
                     && receiver == self.process.incarnation
                     && self.is_activating() =>
             {
-                // A host clock that is ahead must not shorten the wait for a ceiling (R69).
                 self.activation.record_report(
                     (server, report),
                     &self.configuration,
-                    clocks.get_agreed_time(),
+                    time,
                     clocks.now,
                 );
                 self.advance_activation(clocks);
