@@ -13,8 +13,10 @@ use stampede_protocol::time::Timestamp;
 
 use crate::coalescing::ResponseCoalescer;
 use crate::load::compute_sample_weight;
-use crate::thresholds::load::{SMOOTHING_DIVISOR, TOLERATED_DELAY, UPDATE_INTERVAL};
-use crate::thresholds::send::{FREE_WRITES_PER_S, INTERVAL_FACTOR, MAX_DEFERRAL, MAX_HOLD};
+use crate::thresholds::load::{SMOOTHING_DIVISOR, UPDATE_INTERVAL};
+use crate::thresholds::send::{
+    FREE_DELAY, FREE_WRITES_PER_S, INTERVAL_FACTOR, MAX_DEFERRAL, MAX_HOLD,
+};
 use crate::{LoadState, SendQueues};
 
 /// The quietest connection waits for this many usual intervals.
@@ -41,7 +43,7 @@ impl Default for SendSettings {
     fn default() -> Self {
         Self {
             free_writes_per_s: FREE_WRITES_PER_S,
-            tolerated_delay: TOLERATED_DELAY,
+            tolerated_delay: FREE_DELAY,
             interval_factor: INTERVAL_FACTOR,
             max_hold: MAX_HOLD,
             max_deferral: MAX_DEFERRAL,

@@ -112,8 +112,8 @@ pub mod load {
     pub const UPDATE_INTERVAL: Duration = Duration::from_millis(25);
     /// Each update moves them by one part in this many.
     pub const SMOOTHING_DIVISOR: u32 = 8;
-    /// A shorter delay counts as none.
-    pub const TOLERATED_DELAY: Duration = Duration::from_micros(250);
+    /// A shorter delay counts as none. The turns of a busy peer delay its pongs by as much.
+    pub const TOLERATED_DELAY: Duration = Duration::from_millis(1);
     /// A worker whose turns take this many times their CPU time shares its core with the processing of packets.
     pub const TOLERATED_SLOWDOWN: f32 = 2.0;
     /// Each further multiple counts as this CPU delay. Pings do not show it, because it lengthens the worker's turns.
@@ -138,6 +138,8 @@ pub mod coalescing {
 pub mod send {
     use super::Duration;
 
+    /// The part of a delay that causes no wait.
+    pub const FREE_DELAY: Duration = Duration::from_micros(250);
     /// The socket writes per second that never wait.
     pub const FREE_WRITES_PER_S: u32 = 1000;
     /// The usual time between two writes to one connection, as a multiple of the delay.
