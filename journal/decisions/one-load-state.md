@@ -24,8 +24,8 @@ rule of the balancer. Thread sharing both read that value and changed it. "80% b
 The worker's own turns are weighted by their length, because a pong arrives more often during a long one. With the plain mean, a worker that
 alternated one turn of 10 ms with seven short ones took 11 ms of its own work for a network delay.
 
-A delay of up to 1 ms counts as none. With the send policy's 0.25 ms, the turns of busy peers counted as a network delay, and the balancer took 8 s
-to relieve a hot worker instead of 2.
+A delay of up to 1 ms counts as none. With the send policy's 0.25 ms, the turns of busy peers counted as a network delay, and the balancer took over 7 s
+to relieve a hot worker with four of six seeds. It still does with one, and with two more it stops too early. That cause was not found.
 
 Response coalescing is now a part of the send policy, which is the only code that delays output. The server still peeks at requests while responses
 coalesce. That changes no order and no time, and gained 14%.
