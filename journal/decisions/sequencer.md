@@ -74,7 +74,7 @@ The workers of a server share one `Node` under a mutex, so whichever worker rece
 ## Not done
 
 At cluster version 3, a write takes neither its client's timestamp nor a tick that covers all earlier clocks. With clocks seconds apart, it can therefore be dated below that client's
-previous write until the covering fetch, about 0.5 s later. P2 holds, because reads take locks until then. The upgrade's test does not check that order.
+previous write until the covering fetch, about 0.5 s later. P2 holds, because reads take locks until then. The upgrade's test checks that order only from version 4 on.
 
 Relays have one level, which suffices for about 1,000 servers by calculation. Members hold as many primaries as other servers, although they carry more packets.
 The planner does not replace a member whose server runs but cannot save its ceiling.

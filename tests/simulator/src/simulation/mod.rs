@@ -174,6 +174,11 @@ impl Simulation {
             Some(Workload::new(options, self.options.max_wall_clock_skew, &mut self.io));
     }
 
+    /// Ends [`WorkloadOptions::ignores_client_order`] for the transactions that complete from now on.
+    pub fn enable_client_order_check(&mut self) {
+        self.update_workload(|workload, _| workload.options.ignores_client_order = false);
+    }
+
     /// Suspends the start of the workload's transactions, or resumes it.
     pub fn set_workload_paused(&mut self, is_paused: bool) {
         self.update_workload(|workload, _| workload.is_paused = is_paused);

@@ -143,7 +143,7 @@ pub(crate) struct Workload {
     pub history: History,
     /// No transaction starts while this is set.
     pub is_paused: bool,
-    options: WorkloadOptions,
+    pub options: WorkloadOptions,
     /// Until this time, a server whose clock is behind can date a request before the creation of the cluster.
     creation_uncertain_until: Timestamp,
     records: Vec<Record>,

@@ -83,6 +83,8 @@ fn finalize_survives_crashes_and_power_cuts_with_skewed_clocks() {
         simulation.wait_until_healthy();
         simulation.run_for(Duration::from_secs(2));
         finalize_upgrade(&mut simulation);
+        simulation.enable_client_order_check();
+        simulation.run_for(Duration::from_secs(1));
         assert_commits_continue(&mut simulation, 0);
         simulation.audit();
     }
