@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Area: CPU and network. Status: current.
 
-The sale that failed 6% of its requests on 64 machines now fails none. Its tail comes from the machines that lose half of their CPU time.
+The sale that failed 1.5 to 6% of its requests on 64 machines now fails 0 to 0.016%. A checkout still takes two to four times the limit.
 
 ## The questions
 
@@ -51,3 +51,62 @@ An earlier attempt with 320 clients failed because 10 s between two steps were t
 
 At 1.2 million, only the server of the hottest row refused many requests, at 61,000 commits a second. Its busiest thread used 0.67 of a core.
 With 320 clients, nearly all refusals came from the machine that lost 2.1 of its 4 cores.
+
+## The second set: commit adf92c13
+
+The runs are in the order of the table, and each build started an empty cluster. Every audit passed. The latencies are p50 and p99 in ms.
+
+| Build and load, at 400,000 tx/s unless stated | Seconds | Failed | Checkout | Cart write | Stock read | Cart view | Feed lag p99 | Elections a second |
+|---|--:|--:|---|---|---|---|--:|--:|
+| Bare messages | 8 | | 18, 67 | | | | | |
+| New | 60 | 0.016% | 61, 257 | 48, 209 | 66, 261 | 122, 344 | 864 | 0.12 |
+| New, 320 clients (void: 99.76% sent) | 20 | 0.56% | 101, 1,020 | 71, 905 | 116, 987 | 181, 1,024 | 1,303 | 1.2 |
+| 0.3.0 | 60 | 1.5% | 92, 745 | 36, 203 | 168, 2,671 | 369, 2,916 | 1,262 | 28 |
+| New | 60 | 0 | 59, 171 | 47, 127 | 65, 216 | 111, 243 | 639 | 0 |
+| New, 1 million, 40 clients (void: 99.84% sent) | 15 | 0.98% | 96, 1,303 | 65, 252 | 138, 885 | 220, 627 | 946 | 4.7 |
+| Bare messages | 8 | | 14, 55 | | | | | |
+| New, without forwarded outputs | 60 | 0.25% | 56, 243 | 44, 160 | 60, 251 | 114, 344 | 1,065 | 2.2 |
+| New | 60 | 0 | 57, 220 | 46, 137 | 62, 274 | 108, 317 | 664 | 0 |
+| New, with a server killed after 8 s; the commit gap was 304 ms | 30 | 0 | 57, 170 | 44, 116 | 61, 216 | 107, 237 | 631 | 2.2 |
+| Bare messages | 8 | | 14, 38 | | | | | |
+
+### Where the time goes, in the second run of the new build
+
+**A checkout takes 4.2 times the limit, and its slowest 1% 3.1 times** (4.7 and 4.0 times for the slowest 1% of the other two runs). In the first set it took 1.9 and 2.6 times, because
+that set's bare messages were slower and its checkouts faster. The builds differ too, and no run separates the two causes.
+
+| Request | Typical, ms | Slowest 1%, ms | Mean time in the servers, ms |
+|---|--:|--:|---|
+| Bare messages, median of three | 14 | 55 | |
+| Checkout | 59 | 171 | Admission 2.3, locks 0.1, **votes and the fetch 38**, replication 11 |
+| Cart write | 47 | 127 | Admission 1.7, replication 10. Its fetch is in no stage |
+| Stock read; cart view | 65; 111 | 216; 243 | Admission 1.8, waiting for intents and other partitions 31, replication 6.9 |
+
+| Cores of one server, of 4 | Median | 90% | Highest |
+|---|--:|--:|--:|
+| Computing | 0.48 | 0.58 | 0.68 |
+| Its system calls | 0.40 | 0.43 | 0.47 |
+| The rest of the machine, mostly the network's tunnel | 1.37 | 1.48 | 1.58 |
+| Taken by the hypervisor | 0.26 | 1.01 | 1.61 |
+| Idle | 1.35 | 1.58 | 1.64 |
+| A sync, ms | 0.8 | 1.8 | 2.7 |
+| Its mean checkout; its mean write, ms | 46; 11 | 61; 17 | 79; 26 |
+
+| Phase | Half of the machines, s | 90% | Last |
+|---|--:|--:|--:|
+| Ready, from the start of the processes | 4.1 | 5.1 | 5.2 |
+| Loading 50 GB | 24 | 25 | 25 |
+| Auditing | 3.0 | 4.3 | 4.4 |
+
+The slowest server is the one that loses the most CPU time, 1.6 of its 4 cores. The machines still mostly wait, now for packets: the median server makes 16,000 socket writes a second,
+and the tunnel takes three times the CPU time of the server's own code.
+
+### What stands in the way
+
+- **The fetch is probably the largest part.** A cart write takes 47 ms, of which the server's stages explain 12. On 0.3.0 it took 36 ms although its stages had 27. That leaves about 25 ms for the fetch,
+  which is inferred, because no stage measures it. The members are the five servers with the highest ids. They also have primaries, and in the first run one of them was the slowest machine.
+  Next: time the fetch as a stage, choose fast members, and give them no primaries.
+- **Forwarded outputs gain nothing** in this one comparison: a checkout took 56 ms without them, and 57 to 61 ms with them. They caused 29,000 duplicate `Commit`s a second. That run had 59 failovers
+  and failed 0.25%, which was not traced, so repeat it before deleting them.
+- **The clients refuse**, not the servers: no server refused a request in the run that failed 0.016%, or with 320 clients. The cause was not traced.
+- **The hottest row's server** refused 15,000 requests a second at 1 million tx/s. The first set carried 800,000 without a failure.
