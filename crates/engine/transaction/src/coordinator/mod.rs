@@ -216,6 +216,10 @@ impl Coordinator {
         }
         check_reserves(context, operations)?;
         if id.is_none() && !caller.client.principal.can_read_all() && is_key_read(operations) {
+            // A commit that is under way could be dated before this answer (R76).
+            if context.needs_fetch(is_fetched || is_mutated("key-read-without-fetch")) {
+                return Ok(Handling::NeedsFetch);
+            }
             return crate::keys::read_key(context, caller, operations).map(|()| Handling::Started);
         }
         // A transaction with participants fetches beside its `Prepare`s. Any other waits first (R75, R77).

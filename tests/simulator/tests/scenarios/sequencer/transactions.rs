@@ -1,13 +1,19 @@
 //! What a transaction does only after a fresh fetch (R74 to R76, R78).
 
+use stampede_client::Target;
+use stampede_protocol::client::RequestBody;
 use stampede_protocol::commit::{AttemptId, CommitBody, CommitMessage};
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::idempotency::KEY_TABLE;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::Relay;
+use stampede_protocol::principal::Action;
 use stampede_protocol::sequencer::Tick;
+use stampede_protocol::transaction::{Execute, TransactionRequest};
 use stampede_protocol::{Comparison, Row, Transaction};
 
 use super::*;
+use crate::outcomes::owners::create_principal;
 
 /// Holds all that the sequencer tells `server`.
 fn hold_fetches(simulation: &mut Simulation, server: ServerId) {
@@ -52,6 +58,31 @@ fn home_decides_only_after_its_fetch() {
     assert!(!simulation.has_reply(ticket));
     release_fetches(&mut simulation);
     simulation.wait_for_transaction(ticket).unwrap();
+}
+
+#[test]
+fn restricted_principal_reads_a_key_only_after_a_fresh_fetch() {
+    let mut simulation = create_cluster_with_separate_members();
+    simulation.set_client_principal(2, create_principal("a", TABLE, &[Action::Write]));
+    let mut read = Transaction::new();
+    read.get((KEY_TABLE, "1234"));
+    let execute = Execute { operations: read.as_bytes(), timeout_ms: 1000, ..Execute::default() };
+    let body = RequestBody::Transaction(TransactionRequest::Execute(execute));
+    let start_read = |simulation: &mut Simulation| {
+        simulation.start_request(2, |machine, token| {
+            machine.call(Target::Primary(HOME), &body, Some(to_millis(1000)), token)
+        })
+    };
+    // The first read connects the client.
+    let ticket = start_read(&mut simulation);
+    simulation.wait_for_call(ticket).unwrap();
+    let home = simulation.find_primary(HOME).unwrap();
+    hold_fetches(&mut simulation, home);
+    let ticket = start_read(&mut simulation);
+    simulation.run_for(to_millis(50));
+    assert!(!simulation.has_reply(ticket));
+    release_fetches(&mut simulation);
+    simulation.wait_for_call(ticket).unwrap();
 }
 
 /// The test fails at first, and is true after the fetch.
