@@ -17,6 +17,7 @@
 - [Every run behind the single-machine figures](figures.md)
 - [The fixed costs of a turn](fixed-costs-of-a-turn.md)
 - [Process tests that failed on another machine](flaky-tests.md)
+- [An independent check of the sequencer](independent-check-of-the-sequencer.md)
 - [The independent check](independent-check.md)
 - [Three servers of two cores, with the sequencer](one-machine-with-the-sequencer.md)
 - [A simulator profile of 64 shared virtual machines](scale-profile.md)
