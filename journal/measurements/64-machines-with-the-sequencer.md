@@ -103,10 +103,11 @@ and the tunnel takes three times the CPU time of the server's own code.
 
 ### What stands in the way
 
-- **The fetch is probably the largest part.** A cart write takes 47 ms, of which the server's stages explain 12. On 0.3.0 it took 36 ms although its stages had 27. That leaves about 25 ms for the fetch,
-  which is inferred, because no stage measures it. The members are the five servers with the highest ids. They also have primaries, and in the first run one of them was the slowest machine.
-  Next: time the fetch as a stage, choose fast members, and give them no primaries.
+- **The fetch is the largest part of a cart write.** The median `sequencer_wait_seconds`, which is the age of a server's oldest fetch, was 25 to 29 ms, against 15 ms in the first set. That is nearly the whole
+  difference between the sets. From the code, rounds are 12.8 ms apart here, and a fetch needs a second round unless all five members answer or their ticks tie. Each of these runs had a member that lost
+  1.4 to 1.7 cores, but the run with the kill had none and still waited for 24 ms. Next: send the second round at once, time the fetch as a stage, choose fast members, and give them no primaries.
 - **Forwarded outputs gain nothing** in this one comparison: a checkout took 56 ms without them, and 57 to 61 ms with them. They caused 29,000 duplicate `Commit`s a second. That run had 59 failovers
-  and failed 0.25%, which was not traced, so repeat it before deleting them.
-- **The clients refuse**, not the servers: no server refused a request in the run that failed 0.016%, or with 320 clients. The cause was not traced.
+  and failed 0.25% beside a server that lost 2.3 cores, so repeat it before deleting them.
+- **The clients refuse**, not the servers: no server refused a request in the run that failed 0.016%, or with 320 clients. In the first, the failures came in bursts beside one slow server.
+  From the code, late pongs on one link make a whole client count as congested, which lowers all of its limits. With 320 clients, 99% of the failures came from one generator, whose own lag p99 was 255 ms.
 - **The hottest row's server** refused 15,000 requests a second at 1 million tx/s. The first set carried 800,000 without a failure.

@@ -17,6 +17,8 @@ the loss of a zone, a kill of all servers, old and empty disks, drains, forced r
 | With memory durability, one stalled disk and one kill stopped all commits | The member could not save its ceiling, but counted as active |
 | Draining three servers and stopping them stopped the cluster | `drain` returned while they were still members |
 
+A second model then read the transaction code. It found that a restricted principal's read of an idempotency key skipped its fetch (R76). That is fixed, and was not shown on real servers.
+
 ## The new promises
 
 | Promise | Checked on real servers |
@@ -59,4 +61,5 @@ the loss of a zone, a kill of all servers, old and empty disks, drains, forced r
 - `drain --remove`, and the drain of a dead server, do not wait for the sequencer's members to change. That was not tested.
 - A new process can agree on its own wrong clock (R70). The sequencer no longer depends on that time when it waits for a ceiling.
 - `restore_continues_above_an_earlier_restore_that_was_recovered` failed once on an overloaded machine, and its output was lost. It then passed 29 runs, 20 of them on two shared cores.
+- From the code, a status query that cancels a key dates its entry without a fetch, and can leave the issued tick (R74). No visible anomaly was found.
 - No run had a standby under faults, an overload, or more than 12 servers.
